@@ -117,6 +117,10 @@ func (n *Node) reconfigure(ctx context.Context, r roll) error {
 	ballot.Admissions = r.admissions(ballot.GetNumber(), decided)
 	before, _ := n.Watch()
 
+	awaitsDisks := func(promised roll) bool {
+		return n.stillSaving(ctx, ballot, r, without(r.addresses(), promised.addresses()...))
+	}
+
 	// Newcomers promise first: until the others do, the old group keeps serving,
 	// and a newcomer with a slow or failing disk costs it nothing.
 	promised, rest := make(roll), r.addresses()
@@ -130,10 +134,16 @@ func (n *Node) reconfigure(ctx context.Context, r roll) error {
 			return errors.New("no newcomer promised")
 		}
 		defer n.drain(ctx)()
+	} else if sound := r.sound(); decided == nil && len(sound) > 0 && len(sound) < len(r) {
+		// Without a leader too, those who serve promise last. They may hold final records, which must not be lost for nothing.
+		rest = sound.addresses()
+		promised = n.collect(ctx, ballot, without(r.addresses(), rest...), sound, awaitsDisks)
+		if !promised.suffices() {
+			return errors.New("too few newcomers promised")
+		}
+		maps.DeleteFunc(promised, func(address string, _ *pb.Report) bool { return sound[address] != nil })
 	}
-	promised = n.collect(ctx, ballot, rest, promised, func(promised roll) bool {
-		return n.stillSaving(ctx, ballot, r, without(r.addresses(), promised.addresses()...))
-	})
+	promised = n.collect(ctx, ballot, rest, promised, awaitsDisks)
 
 	confirmed := n.confirm(ctx, ballot, promised)
 	if !confirmed.suffices() {

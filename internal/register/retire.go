@@ -87,7 +87,7 @@ func (n *Node) chooseHolders(ctx context.Context) (final *pb.FinalRecord, revisi
 	needed := quorum(tip.GetMembers()) - 1
 	inGroup := func(r roll) []string {
 		return r.where(func(_ string, report *pb.Report) bool {
-			return report.GetServing() && report.GetRecord().GetTip().GetBallot() == tip.GetBallot()
+			return report.GetServing() && !report.GetStalled() && report.GetRecord().GetTip().GetBallot() == tip.GetBallot()
 		}).addresses()
 	}
 	others := inGroup(n.peers.gather(ctx, without(tip.GetMembers(), n.address), n.peers.describeOne,

@@ -114,6 +114,11 @@ func (r roll) serving() roll {
 	})
 }
 
+// sound returns the nodes that are in the newest group, and whose disks are not known to hang.
+func (r roll) sound() roll {
+	return r.serving().where(func(_ string, report *pb.Report) bool { return !report.GetStalled() })
+}
+
 // checkNames refuses a node that was reached by another name than its own. It would find
 // no seat in a group that names it so, and yet count towards the size of a quorum.
 func (r roll) checkNames(addresses ...string) error {

@@ -9,6 +9,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/planted"
@@ -65,7 +66,7 @@ func (s storedFirst) Delete(ctx context.Context, keys ...string) error {
 
 // AwaitStored implements api.AdminServer.
 func (s *Server) AwaitStored(ctx context.Context, req *api.Stored) (*api.Stored, error) {
-	arrivedMs := s.clock.Now().UnixMilli()
+	arrived, arrivedMs := time.Now(), s.clock.Now().UnixMilli()
 	t, err := s.ready()
 	if err != nil {
 		return nil, err
@@ -83,7 +84,8 @@ func (s *Server) AwaitStored(ctx context.Context, req *api.Stored) (*api.Stored,
 	if err := t.log.Catalog(ctx, latest).CheckNotSkipped(version); err != nil {
 		return nil, api.AsError(err)
 	}
-	if waitedMs := int64(min(req.GetWaitedMs(), math.MaxInt64)); waitedMs > 0 {
+	// A recovery is dated by another machine's clock. That is asked only if this server has started during the wait.
+	if waitedMs := int64(min(req.GetWaitedMs(), math.MaxInt64)); waitedMs > max(0, arrived.Sub(t.since).Milliseconds()) {
 		if err := t.log.Catalog(ctx, latest).CheckNoneUndoneSince(arrivedMs - waitedMs); err != nil {
 			return nil, api.AsError(err)
 		}

@@ -145,6 +145,7 @@ type Server struct {
 // core is the parts of a server that must know which tree it serves.
 type core struct {
 	id        block.Layout
+	since     time.Time // This server has had the tree, in one era, since then.
 	log       commitlog.Log
 	store     objstore.Store // It makes one attempt.
 	replica   *replica.Replica
@@ -327,7 +328,7 @@ func (s *Server) stopped() error {
 }
 
 func (s *Server) assemble(ctx context.Context, root commitlog.Root, urgent, bulk objstore.Store) *core {
-	cfg, id, t := s.cfg, root.Tree, &core{id: root.Tree, location: root.Store}
+	cfg, id, t := s.cfg, root.Tree, &core{id: root.Tree, since: time.Now(), location: root.Store}
 	t.marker = stopmarker.NewWatcher(cfg.Store, id.StopMarker(root.Epoch.Era()))
 	if cfg.LastLeap != nil {
 		t.marker.LastLeap = cfg.LastLeap

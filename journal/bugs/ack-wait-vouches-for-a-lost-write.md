@@ -6,7 +6,7 @@
 
 **Cause.** The newest version that it could learn was that of the recovered tree. The [earlier fix](ack-wait-succeeds-for-a-write-that-recover-lost.md) needed an answer from before the loss.
 
-**Fix.** The request says for how long its caller has waited, the dial included. The server fails it if the catalog has a later recovery or restore that may have undone writes. The client's time of day is not used.
+**Fix.** The request says for how long its caller has waited, the dial included. The server fails it if the catalog has a later recovery or restore that may have undone writes. The client's time of day is not used. Nor is the recovery's, by a server that was serving before the wait began.
 
 **Left.** A recovery that ended before the command began is not its to tell: it cannot know when the job began. The job's own client does know.
 
