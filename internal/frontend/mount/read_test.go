@@ -437,3 +437,18 @@ func TestAReaderThatSendsNoRequestSeesAppends(t *testing.T) {
 	})
 	r.shows(to.Name(), "two")
 }
+
+func TestSendfileSeesAppendsToAFileThatWasWhole(t *testing.T) {
+	known.Bug(t)
+	r := newRig(t)
+	m := r.mount(Config{})
+	r.replace("/log", "one ")
+	reader, to := r.openToRead(m.at("log")), r.open(r.TempDir()+"/copy", os.O_CREATE, "")
+	r.ok(appendTo(r.mount(Config{}).at("log"), []byte("two")))
+	n := m.node("log")
+	m.fs.table.locked(func() { n.looked = time.Time{} })
+	m.fs.calls.lookForReaders()
+	_, err := unix.Sendfile(int(to.Fd()), int(reader.Fd()), nil, 100)
+	r.ok(err)
+	r.shows(to.Name(), "one two")
+}

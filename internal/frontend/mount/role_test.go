@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/lab/known"
 )
 
 // Each story is steps on one file, by programs that each have a mount of their own. A step that ends in "!" must fail
@@ -280,7 +281,16 @@ func (s story) trashResults() (results []string) {
 
 // A small file has no holes, so only a large part that was saved before the emptying shows that it is one.
 func TestTheFirstRankLacksAPartThatWasSavedBeforeItEmptiedTheFile(t *testing.T) {
-	s := story{rig: newRig(t), scale: 70_000, machines: map[string]mounted{}, files: map[string]*os.File{}}
+	firstRankLacksASavedPart(t, 70_000)
+}
+
+func TestTheFirstRankLacksASmallPartThatWasSavedBeforeItEmptiedTheFile(t *testing.T) {
+	known.Bug(t)
+	firstRankLacksASavedPart(t, 1)
+}
+
+func firstRankLacksASavedPart(t *testing.T, scale int) {
+	s := story{rig: newRig(t), scale: scale, machines: map[string]mounted{}, files: map[string]*os.File{}}
 	for step := range strings.SplitSeq("a trunc; a 1 A; a sync; b trunc; b 0 B", "; ") {
 		s.ok(s.do(strings.Fields(step)))
 	}
