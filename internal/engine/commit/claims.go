@@ -135,13 +135,25 @@ func (tx transaction) displace(index int, op *api.Op, d displacement) error {
 	if err != nil {
 		return err
 	}
-	if d.from != "" {
-		if err := tx.moveQuotaKeys(d.from, d.path); err != nil {
-			return err
-		}
-		return tx.claims().Move(d.from, d.path)
+	locked, err := claims.FileNodes(tx.draft.Catalog(), d.path)
+	if err != nil {
+		return err
 	}
-	return tx.claims().KeepLocksOfFiles(d.path, tx.tree)
+	if err := tx.follow(d); err != nil {
+		return err
+	}
+	return tx.claims().FenceIfLoose(locked, own)
+}
+
+// follow takes locks and quotas through a displacement that has been done.
+func (tx transaction) follow(d displacement) error {
+	if d.from == "" {
+		return tx.claims().KeepLocksOfFiles(d.path, tx.tree)
+	}
+	if err := tx.moveQuotaKeys(d.from, d.path); err != nil {
+		return err
+	}
+	return tx.claims().Move(d.from, d.path)
 }
 
 // doKeepingLocked is do, but refuses the swap of a draft in which a locked file has not kept its place. Its lock could not follow.
