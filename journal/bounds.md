@@ -18,6 +18,7 @@ Those that only size a cache, a buffer or a pause are left out.
 | the history, and `replica.maxOpenSearched`, 131,072 | A kept save of a moved file went to the trash in silence. | It stays kept. | `TestALateSaveWhoseFileCannotBeFollowedStaysKept`, for the history |
 | `--token-leases`, 250,000 | Pins stopped all writes, and a refused pin was never taken. | Pins are counted apart, and asked for again. A read whose version expires meanwhile fails. | `TestLeasesAreBoundedListedAndDropped`, `TestAPinThatWasRefusedIsAskedForAgain` |
 | `client.maxMoves`, 32 | `log` stopped in silence. | The bound is gone. | `TestALogFollowsAFileThroughAnyNumberOfMoves` |
+| `conn.maxUnstored`, 16,384 | The oldest write was forgotten, so a wait for the bucket succeeded though a recovery had undone that. | Any recovery among the forgotten writes fails the wait. | `TestARecoveryAmongForgottenWritesCountsAgainstThem` |
 | `read.MaxExpiries`, 3 | The read fails as expired. | The same. | by reading |
 | `client.maxReadFile`, 4 GiB | `ReadFile` is refused. | The same. | by reading |
 | `client.maxUnsureMarks`, 4,096 | The oldest mark stays as a dead writer, so its file is unfinished. | The same. | by reading |
