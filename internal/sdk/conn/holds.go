@@ -50,7 +50,7 @@ type boundWrite struct {
 
 // ErrLockLost is why the writes of a client that has lost a lock fail. It matches FENCED.
 var ErrLockLost = api.Errorf(api.Code_FENCED, "",
-	"this client was out of reach for too long, or a recovery undid a lock, and it can change nothing until it has given its locks up")
+	"this client was out of reach for too long, or a recovery or a removal ended a lock, and it can change nothing until it has given its locks up")
 
 // Fenced reports whether the client knows that it has lost a lock, and has not given that up yet.
 func (c *Conn) Fenced() bool {

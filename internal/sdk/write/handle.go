@@ -92,8 +92,6 @@ type Options struct {
 	Opened func(*api.Metadata) *api.Opened
 	// Stays, if it is set, returns api.Save.stays.
 	Stays func() bool
-	// Authors, if it is set, returns the users whose locks bind the next save, beside the one for whom it is made.
-	Authors func() []uint32
 	// Locks, if it is set, says which locks the next save may depend on. Relock must then be set too.
 	Locks func() Locks
 	// Relock moves the locks of the file to what a restore has made of it, if it can, and then does as Locks does.

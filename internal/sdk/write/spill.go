@@ -61,7 +61,13 @@ func (s *spills) give(f *spillFile, slot int64) {
 	}
 }
 
+// createNameless also makes the directory, which may be a cache that somebody has deleted.
 func createNameless(dir string) (*os.File, error) {
+	if dir != "" {
+		if err := os.MkdirAll(dir, 0o700); err != nil {
+			return nil, err
+		}
+	}
 	file, err := os.CreateTemp(dir, "spool-")
 	if err != nil {
 		return nil, err

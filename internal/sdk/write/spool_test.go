@@ -3,12 +3,13 @@ package write
 import (
 	"bytes"
 	"os"
+	"path/filepath"
 	"testing"
 )
 
 func TestThePagesOfManyFilesTakeBoundedMemoryAndOneDescriptor(t *testing.T) {
 	const files, budgetPages = 500, 32
-	budget, dir := NewBudget(budgetPages*spoolPageSize), t.TempDir()
+	budget, dir := NewBudget(budgetPages*spoolPageSize), filepath.Join(t.TempDir(), "deleted")
 	pageOf := func(i int) []byte { return bytes.Repeat([]byte{byte(i), byte(i >> 8)}, spoolPageSize/2) }
 	var overlays []*overlay
 	inMemory, descriptors := 0, map[*os.File]bool{}
