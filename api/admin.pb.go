@@ -900,7 +900,7 @@ func (x *FailedSaves) GetWho() string {
 
 type FailedSave struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	File          string                 `protobuf:"bytes,1,opt,name=file" json:"file,omitempty"` // in the directory
+	File          string                 `protobuf:"bytes,1,opt,name=file" json:"file,omitempty"` // in the directory; empty if that has refused the bytes, so that they are only in memory
 	Path          string                 `protobuf:"bytes,2,opt,name=path" json:"path,omitempty"` // in the tree
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
