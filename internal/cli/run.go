@@ -61,7 +61,7 @@ when SIGKILL ended it.`,
 		"publish even if a signal stops a background process; files that it had open, or that had just changed, are unfinished")
 	set.BoolVar(&flags.unfinished, "unfinished", false, "let the command read files that are being written, or whose writer died")
 	set.StringVar(&flags.group, "group", "",
-		"give new entries this `GROUP`; in a user's task their group otherwise gets no more than others, but in a setgid directory")
+		"give new entries this `GROUP`, in setgid directories too; outside those, a user's otherwise get no rights for their group")
 	set.StringVar(&flags.publish, "publish", "", "run nothing, and publish the `WORK` that was kept")
 	set.BoolVar(&flags.force, "force", false,
 		"with --publish: win every conflict but with a live writer, and trash what loses; a PATH may name another directory")

@@ -215,7 +215,10 @@ func MakeDirectory(local string, like client.Info) error { return makeTop(local,
 
 // makeTop makes the directory that a copy goes into, unless it exists.
 func makeTop(local string, top client.Info) error {
-	_, err := os.Stat(local)
+	existing, err := os.Stat(local)
+	if err == nil {
+		markTop(local, existing, top)
+	}
 	if !errors.Is(err, fs.ErrNotExist) || local == "" {
 		return err
 	}

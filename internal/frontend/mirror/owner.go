@@ -92,16 +92,23 @@ func OwnDirectory(local string) (client.Metadata, error) {
 	return currentUser().fresh(info), nil
 }
 
-// fresh is own, with the mode and time of a local entry. If that gives another group than the user's rights of its own,
+// choseGroup reports whether a local entry's group means something. A user's primary one does not, since every new file
+// has it, unless it has come from the tree. All that root copies is as somebody wanted it.
+func (u user) choseGroup(info fs.FileInfo) bool {
+	described, _ := info.(narrowed)
+	return u.uid == 0 || statOf(info).Gid != u.gid || described.fetched
+}
+
+// fresh is own, with the mode and time of a local entry. If that gives a chosen group rights of its own,
 // the copy has that group too, or else lacks those rights.
 func (u user) fresh(info fs.FileInfo) client.Metadata {
 	m, mode := u.own(), permOf(info)
-	if local := statOf(info); local != nil && local.Gid != u.gid && localmode.GroupMatters(mode) {
-		if u.mayGive(local.Gid) {
-			m.Defaults.Gid = &local.Gid
-		} else {
-			mode = localmode.InOtherGroup(mode)
-		}
+	switch local := statOf(info); {
+	case local == nil || !localmode.GroupMatters(mode) || !u.choseGroup(info):
+	case !u.mayGive(local.Gid):
+		mode = localmode.InOtherGroup(mode)
+	case local.Gid != u.gid || localmode.Restricts(mode):
+		m.Defaults.Gid, m.Defaults.ChosenGroup = &local.Gid, true
 	}
 	switch {
 	case info.Mode().IsRegular():

@@ -162,6 +162,9 @@ func (s *syncing) eachOfTheSource(ctx context.Context, visit func(pair, *modes) 
 		switch {
 		case m.next != m.old, !s.up && m.gid != statOf(p.local).Gid:
 			s.Tell("chmod", s.destination(p.name))
+			if p.name == "" && m.old&^m.next != 0 {
+				s.Progress.ShutTop.Store(&ModeChange{s.destination(""), m.old, m.next})
+			}
 			return visit(p, &m)
 		case p.tree.IsDir():
 			return visit(p, nil)
@@ -181,7 +184,7 @@ func (s *syncing) put(ctx context.Context) error {
 			to, seen := s.destination(p.name), s.top.tree.Version
 			switch {
 			case !p.same:
-				local := narrowed{p.local, permOf(p.local) &^ s.shutInTree(p, p.shields.all)}
+				local := narrowed{FileInfo: p.local, perm: permOf(p.local) &^ s.shutInTree(p, p.shields.all)}
 				return w.visit(filepath.Join(s.local, p.name), to, local, s.ruleFor(p), s.occupantOf(p, token))
 			case !p.tree.IsDir():
 				w.addMode(to, m.next, seen)

@@ -32,15 +32,26 @@ func (f *fileNames) partSize(n *node) string {
 	return strconv.FormatUint(at.GetSize(), 10)
 }
 
-// refusePart fails the open of an unfinished file, if Config.RefusesPart says so.
+// tellOfReading is called before a file is opened, or a directory listed.
+func (f *fileNames) tellOfReading(n *node) {
+	if f.Reading != nil {
+		f.Reading(f.table.stateOf(n).at.Entry)
+	}
+}
+
+// refusePart tells a task of an open, and fails that of an unfinished file if Config.RefusesPart says so.
 func (f *fileNames) refusePart(ctx context.Context, n *node, in *fuse.OpenIn) error {
-	if f.RefusesPart == nil {
+	if f.RefusesPart == nil && f.Reading == nil {
 		return nil
 	}
 	held := f.table.stateOf(n).at
 	// Overlayfs opens a file to ask for its flags, even before a rewrite. Each of its opens for the bytes has O_NOATIME.
 	asksForFlags := api.Within(held.path, f.Overlaid) && in.Flags&syscall.O_NOATIME == 0
-	if !held.GetUnfinished() || asksForFlags {
+	if asksForFlags {
+		return nil
+	}
+	f.tellOfReading(n)
+	if f.RefusesPart == nil || !held.GetUnfinished() {
 		return nil
 	}
 	// The pinned version may fall between the file's last close and its finish.

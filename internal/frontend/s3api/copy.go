@@ -135,7 +135,6 @@ func (c *call) clone(from excerpt, to sight, tx *client.Tx, when conditions, m c
 	if from.place != to.place {
 		options.Replace = replace
 		tx.Copy(from.path, to.path, options)
-		to.keepGroup(m, from.chosenGroup())
 	}
 	if len(edits) > 0 { // They overwrite only the clone, which is not to go to the trash.
 		tx.Patch(&api.Patch{Path: to.path, Edits: edits, Base: math.MaxUint64})

@@ -31,6 +31,13 @@ import (
 // What is sent to a whole job comes to the supervisor twice.
 const echoTime = time.Second
 
+// A daemon that is at work in the task's directory, as git's maintenance is after a commit, is between two files at
+// times. It is waited for until it has rested for restTime, but no longer than maxChores after the command's end.
+const (
+	restTime  = 50 * time.Millisecond
+	maxChores = 30 * time.Second
+)
+
 var (
 	// stopSignals end the wait for orphans. The other signals that are caught may be mere notices.
 	stopSignals = []os.Signal{unix.SIGHUP, unix.SIGINT, unix.SIGQUIT, unix.SIGTERM, unix.SIGXCPU}
@@ -52,6 +59,7 @@ type family struct {
 
 	received map[os.Signal]bool
 	status   syscall.WaitStatus // This is the child's.
+	busyAt   time.Time          // A daemon was last found at work in the task's directory then.
 	endedAt  time.Time
 
 	failures map[syscall.WaitStatus]string // Orphans have failed so. Each status has the name of one of them.
@@ -192,6 +200,12 @@ func (f *family) isWorking(v *view) bool {
 	}
 	members, self := f.census.descendants()
 	places := v.placesFor(members)
+	if slices.ContainsFunc(members, func(p process) bool { return p.busy && places.contain(p.link("cwd")) }) {
+		f.busyAt = time.Now()
+	}
+	if time.Since(f.busyAt) < restTime && time.Since(f.endedAt) < maxChores {
+		return true
+	}
 	return slices.ContainsFunc(members, func(p process) bool {
 		hasLeader := slices.ContainsFunc(members, func(leader process) bool { return leader.pid == p.session })
 		switch {

@@ -338,6 +338,20 @@ func TestADaemonThatWritesNothingIsNotWaitedFor(t *testing.T) {
 	r.has("/run", "f=1")
 }
 
+func TestADaemonThatIsAtWorkLeavesNoLockBehind(t *testing.T) {
+	r := newRig(t)
+	const chore = `: >lock; : >began; i=0; while [ $i -lt 200000 ]; do i=$((i + 1)); done; exec rm lock`
+	r.start("setsid sh -c '"+chore+"' </dev/null >/dev/null 2>&1 & until [ -e began ]; do sleep 0.01; done", job{}).exits(0)
+	r.has("/run", "began=")
+}
+
+// Nothing tells that from a producer that has failed halfway.
+func TestAProducerThatTakesAClosedPipeForAnErrorDoesNotFailTheTask(t *testing.T) {
+	known.Bug(t)
+	r := newRig(t)
+	r.start(`mkfifo p; (trap '' PIPE; while echo 1; do :; done; `+untilJudged+`exit 1) >p & head -1 p >out; rm p`, job{TellOfEnd: true}).exits(0)
+}
+
 func TestASignalToTheJobPublishesNoPart(t *testing.T) {
 	t.Parallel()
 	for _, s := range []syscall.Signal{unix.SIGTERM, unix.SIGUSR1, unix.SIGALRM, unix.SIGKILL} {

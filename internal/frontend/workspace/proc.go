@@ -21,6 +21,7 @@ import (
 type process struct {
 	pid, parent, session int
 	name                 string
+	busy                 bool // It is running, or waits for a disk.
 	exiting              bool // It is past its last instruction, and may be a zombie.
 	status               int  // If it is exiting, wait will give this.
 }
@@ -47,7 +48,7 @@ func parseProcess(stat string) (process, bool) {
 	}
 	return process{
 		pid: number(1), name: rest[:end], parent: number(4), session: number(6),
-		exiting: number(9)&exitingFlags != 0, status: number(52),
+		exiting: number(9)&exitingFlags != 0, status: number(52), busy: fields[3] == "R" || fields[3] == "D",
 	}, true
 }
 

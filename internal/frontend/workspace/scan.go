@@ -186,6 +186,9 @@ func (w *work) readNode(path, name, dirOrigin string) (*node, error) {
 
 // scan reads the layer a level at a time, and looks up what each entry covers in the task's version.
 func (t *task) scan(ctx context.Context) (*node, error) {
+	if err := t.restoreStubs(); err != nil {
+		return nil, err
+	}
 	top, err := t.readNode("/", "", "/")
 	if err != nil {
 		return nil, err
@@ -213,7 +216,7 @@ func (t *task) scan(ctx context.Context) (*node, error) {
 	if !t.expired {
 		t.baseline = baselineOf(top)
 	}
-	if t.Unprivileged {
+	if t.choosesGroups() {
 		if err := t.restoreOwners(ctx, top); err != nil {
 			return nil, err
 		}

@@ -46,6 +46,7 @@ type task struct {
 	conn    *conn.Conn
 	uploads *uploader
 	held    heldFiles
+	sources sourceLog
 	parts   parts
 	frozen  bool // All that the command has started has ended, or can change the layer no more.
 
@@ -74,7 +75,7 @@ type Command struct {
 	StopsDaemons bool
 	// Unfinished lets the command read unfinished files.
 	Unfinished bool
-	// Group is that of new entries outside setgid directories. Without one, a user's get no rights for their group.
+	// Group is that of new entries. Without one, a user's get no rights for their group outside setgid directories.
 	Group *uint32
 }
 

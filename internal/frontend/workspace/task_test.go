@@ -65,6 +65,48 @@ func TestRebase(t *testing.T) {
 	}
 }
 
+func TestAFileThatWasOnlyOpenedForWritingIsNoChange(t *testing.T) {
+	t.Parallel()
+	for name, j := range map[string]job{"root": {}, "user": {Unprivileged: true}} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			r.put("/run/d/db", "old")
+			r.put("/run/edited", "old")
+			task := r.start("cat <>d/db >out; cp -p edited was; printf new 1<>edited; touch -r was edited; rm was; "+pause, j).paused()
+			r.put("/run/d/db", "rival")
+			r.move("/run/d", "/run/e")
+			task.exits(0)
+			r.has("/run", "e/db=rival edited=new out=old")
+		})
+	}
+}
+
+func TestKeptWorkShowsNoInputAsZeros(t *testing.T) {
+	t.Parallel()
+	for _, state := range []State{Failed, Killed} {
+		t.Run(string(state), func(t *testing.T) {
+			r := newRig(t)
+			r.put("/run/reads", "1")
+			task := r.start("mkdir out; mv reads out; touch -d @5 out; "+pause+"; exit 3", job{}).paused()
+			if state == Killed {
+				task.kill()
+			} else {
+				task.exits(3)
+			}
+			work := r.kept(state)
+			if data, err := os.ReadFile(work + "/files/out/reads"); err == nil && string(data) != "1" {
+				t.Errorf("it has %q", data)
+			}
+			_, err := r.publish(work, Again{})
+			r.ok(err)
+			r.has("/run", "out/reads=1")
+			if dir, err := r.client.Stat(t.Context(), "/run/out"); err != nil || dir.GetMtimeNs() != 5e9 {
+				t.Error("the directory has lost its time:", dir, err)
+			}
+		})
+	}
+}
+
 func TestATaskSeesOneVersionAtTheMountsPaths(t *testing.T) {
 	t.Parallel()
 	for name, j := range map[string]job{"root": {}, "user": {Unprivileged: true}} {

@@ -66,6 +66,12 @@ func (t *task) mountView(ctx context.Context, root *api.Entry) (view, error) {
 		Client: t.Client, At: t.Version, Logger: t.Logger, AllowOther: !t.Unprivileged, OwnAll: t.Unprivileged, ForOthers: true,
 		Source: mount.TaskSource(t.Tree), Overlaid: string(t.Path), WhileOwning: t.whileShowing, Listing: t.listing,
 	}
+	if t.choosesGroups() {
+		config.Reading = t.sources.note
+		if err := t.sources.start(t.dir, root); err != nil {
+			return v, err
+		}
+	}
 	if t.RefusedParts {
 		config.RefusesPart = t.refusesPart
 	}

@@ -99,6 +99,9 @@ type work struct {
 	overlayTop *os.File
 }
 
+// choosesGroups reports whether the groups in the layer are not yet those that are to be published.
+func (r record) choosesGroups() bool { return r.Unprivileged || r.Group != nil }
+
 func (w *work) upper() string { return filepath.Join(w.dir, "files") }
 
 func (w *work) ref() *api.Ref { return &api.Ref{Id: w.ID, Path: string(w.Path), Version: w.Version} }
@@ -272,7 +275,8 @@ func List(spool string) ([]Summary, error) {
 		}
 		if r.State == Running {
 			if w, err := lockWork(dir); err == nil {
-				r.State = Killed
+				r.State, w.record = Killed, r
+				w.hideStubs()
 				w.close()
 			}
 		}
