@@ -120,7 +120,8 @@ func (m maker) takeOver(out *os.File, old fs.FileInfo, acl []byte, source client
 func (m maker) createNew(source client.Info, dir fs.FileInfo, create func(fs.FileMode) (*os.File, error)) (*os.File, error) {
 	wanted := uint32(source.FileMode().Perm())
 	givesOwner := m.owners && !source.IsDir() && ownerOf(source) != m.uid
-	givesGroup := localmode.Restricts(wanted) || !isSetgid(dir) && (localmode.GroupMatters(wanted) || givesOwner)
+	passesGroupOn := source.IsDir() && source.Mode&unix.S_ISGID != 0
+	givesGroup := localmode.Restricts(wanted) || !isSetgid(dir) && (localmode.GroupMatters(wanted) || givesOwner || passesGroupOn)
 	if givesGroup { // No member of the wrong group may open it meanwhile.
 		wanted = wanted&0o700 | 0o200
 	}
@@ -139,14 +140,20 @@ func (m maker) createNew(source client.Info, dir fs.FileInfo, create func(fs.Fil
 	if made.IsDir() {
 		mode |= 0o700
 	}
+	if !givesGroup && m.umask != 0 { // A default ACL may have taken the umask's place.
+		mode = permOf(made)
+	}
 	m.markGroup(out, statOf(made).Gid, source)
 	next := narrowed{FileInfo: made, perm: mode}.Mode()
 	// A sync back leaves a setgid top alone if its copy is not setgid, which is right where the umask has shut that copy.
-	if source.IsDir() && source.Mode&unix.S_ISGID != 0 && statOf(made).Gid == m.groupOf(source) && source.Mode&^mode&0o055 == 0 {
+	if passesGroupOn && statOf(made).Gid == m.groupOf(source) && source.Mode&^mode&0o055 == 0 {
 		next |= fs.ModeSetgid
 	}
-	if next != made.Mode() && (givesGroup || m.umask == 0) { // Otherwise a default ACL has taken the umask's place.
-		_ = out.Chmod(next) // If the file system refuses, it stays more private.
+	if source.IsDir() && source.Mode&unix.S_ISVTX != 0 {
+		next |= fs.ModeSticky
+	}
+	if next != made.Mode() {
+		_ = out.Chmod(next) // If the file system refuses, it stays as it was made.
 	}
 	if givesOwner {
 		_ = out.Chown(int(ownerOf(source)), -1) // The file system may know no such user.

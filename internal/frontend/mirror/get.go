@@ -12,6 +12,7 @@ import (
 	"path"
 	"path/filepath"
 	"strings"
+	"syscall"
 
 	"golang.org/x/sync/errgroup"
 
@@ -223,7 +224,7 @@ func makeTop(local string, top client.Info) error {
 		return err
 	}
 	mode := uint32(top.FileMode().Perm())
-	if !localmode.GroupMatters(mode) {
+	if !localmode.GroupMatters(mode) && top.Mode&(syscall.S_ISGID|syscall.S_ISVTX) == 0 {
 		return os.MkdirAll(local, fs.FileMode(mode|0o700))
 	}
 	dir, name := split(strings.TrimRight(local, "/"))
