@@ -14,7 +14,7 @@ The committer applies it to clones, restores and S3's copies, and to a put that 
 |---|---|
 | Keep only a group that differs from that of the source's directory. | Tried, as S3 did. A subdirectory of a restricted run has only inherited its group, and was opened. |
 | From a local disk, keep every restricted group. | Tried. A new file under `umask 007` has its maker's primary group, and no longer reached the project. |
-| Keep all but the primary group of a user other than root, unless a fetch has brought it. | **Chosen.** A fetch leaves `user.coppice.group` on such entries, and carries the setgid bit for disks that have no attributes. |
+| Keep all but the caller's primary group, unless a fetch has brought that, or root copies a whole directory. | **Chosen.** A fetch leaves `user.coppice.group` on such entries, and carries the setgid bit for disks that have no attributes. |
 | Name the group in the entry's attributes. | Rejected by argument: a put over a file would then change that one's group. Hence `Defaults.chosen_group`. |
 
 ## In a user's task

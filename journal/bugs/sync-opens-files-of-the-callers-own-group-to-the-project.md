@@ -6,6 +6,6 @@
 
 **Cause.** The caller's own group was only a default, which loses to a setgid directory. So was any group, for a `put` of one file. A fetch into a local setgid directory had the same fault.
 
-**Fix.** A group that root copies, or that a fetch has brought, is sent as chosen: see [the rule of groups](../groups-of-copies.md). A fetch carries the setgid bit too.
+**Fix.** A group that root syncs, or that a fetch has brought, is sent as chosen: see [the rule of groups](../groups-of-copies.md). A fetch carries the setgid bit too.
 
 **Test.** The scenario of this name.

@@ -55,7 +55,7 @@ func isSettled(local string, info fs.FileInfo) bool {
 }
 
 // Metadata returns what makes a new file this process's user's, and no more open than the source.
-func (s *Source) Metadata() client.Metadata { return currentUser().fresh(s.opened) }
+func (s *Source) Metadata() client.Metadata { return forOneEntry().fresh(s.opened) }
 
 // Close implements io.Closer.
 func (s *Source) Close() error { return s.file.Close() }
