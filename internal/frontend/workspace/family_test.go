@@ -541,7 +541,7 @@ func TestAWriterForWhichThereIsNoHandleCountsAsKilled(t *testing.T) {
 	needEnds(t)
 	ws := &newFamily(nil).writers
 	ws.handles = spareDescriptors()
-	w := &writer{files: map[identity]bool{{inode: 7}: true}, handle: noHandle}
+	w := &writer{files: map[identity]bool{{inode: 7}: true}, oomKills: oomKills(), handle: noHandle}
 	ws.hold(w, os.Getpid())
 	ws.release(w)
 	if len(ws.cut) != 1 {
