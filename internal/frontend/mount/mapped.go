@@ -22,11 +22,9 @@ import (
 
 // writeBack takes pages that a mapping has changed.
 func (f *fileCalls) writeBack(ctx context.Context, h *handle, data []byte, offset int64) error {
-	file := h.file
-	file.mu.Lock()
+	file, _ := f.table.lockToWrite(context.WithoutCancel(ctx), h) // It cannot fail.
 	defer file.mu.Unlock()
 	f.becomeLive(ctx, file)
-	f.noteMappers(file)
 	file.written = true
 	f.noteWrite(h)
 	err := f.holdPages(ctx, h, data, offset)
