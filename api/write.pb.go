@@ -819,7 +819,9 @@ type Defaults struct {
 	Uid   *uint32                `protobuf:"varint,2,opt,name=uid" json:"uid,omitempty"`
 	Gid   *uint32                `protobuf:"varint,3,opt,name=gid" json:"gid,omitempty"`
 	// They are those of a file from which the content is copied, and the entry gets what a Copy of that would.
-	OfSource      bool `protobuf:"varint,4,opt,name=of_source,json=ofSource" json:"of_source,omitempty"`
+	OfSource bool `protobuf:"varint,4,opt,name=of_source,json=ofSource" json:"of_source,omitempty"`
+	// Somebody has chosen the gid, so a setgid directory replaces it only if it would replace that of a Copy.
+	ChosenGroup   bool `protobuf:"varint,5,opt,name=chosen_group,json=chosenGroup" json:"chosen_group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -878,6 +880,13 @@ func (x *Defaults) GetGid() uint32 {
 func (x *Defaults) GetOfSource() bool {
 	if x != nil {
 		return x.OfSource
+	}
+	return false
+}
+
+func (x *Defaults) GetChosenGroup() bool {
+	if x != nil {
+		return x.ChosenGroup
 	}
 	return false
 }
@@ -1877,7 +1886,7 @@ type Copy struct {
 	Force          bool   `protobuf:"varint,6,opt,name=force" json:"force,omitempty"`
 	SpareDirectory bool   `protobuf:"varint,20,opt,name=spare_directory,json=spareDirectory" json:"spare_directory,omitempty"` // replace only a file or symlink, as a Put does
 	// The top of a copy to another path has its source's owner, group and mode. But it takes the group of a setgid
-	// directory, and a file that is copied over a file keeps the old one's, less the rights of group or others if
+	// directory, unless its mode makes the group decide who may read or enter. A file that is copied over a file keeps the old one's, less the rights of group or others if
 	// they could not read the source; if its group could not, it has the source's owner. With this it has the source's in any case.
 	SameOwner bool `protobuf:"varint,22,opt,name=same_owner,json=sameOwner" json:"same_owner,omitempty"`
 	// If this is set, the top has the owner, group and mode that a Put or Mkdir with these defaults would give it.
@@ -2855,12 +2864,13 @@ const file_api_write_proto_rawDesc = "" +
 	"\n" +
 	"AttrsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"t\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x97\x01\n" +
 	"\bDefaults\x12\x19\n" +
 	"\x04mode\x18\x01 \x01(\rB\x05\xaa\x01\x02\b\x01R\x04mode\x12\x17\n" +
 	"\x03uid\x18\x02 \x01(\rB\x05\xaa\x01\x02\b\x01R\x03uid\x12\x17\n" +
 	"\x03gid\x18\x03 \x01(\rB\x05\xaa\x01\x02\b\x01R\x03gid\x12\x1b\n" +
-	"\tof_source\x18\x04 \x01(\bR\bofSource\"d\n" +
+	"\tof_source\x18\x04 \x01(\bR\bofSource\x12!\n" +
+	"\fchosen_group\x18\x05 \x01(\bR\vchosenGroup\"d\n" +
 	"\x05Mkdir\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x18\n" +
 	"\aparents\x18\x02 \x01(\bR\aparents\x12-\n" +

@@ -87,7 +87,7 @@ func (p *running) pid() int {
 
 // contained returns a command that runs a script with the task's directory at another path, as a container does.
 func contained(script string) string {
-	return "unshare -m sh -c 'mount -n --bind . /mnt && cd /mnt && " + script + "'"
+	return "unshare -m sh -c 'mount -n --bind . /sys && cd /sys && " + script + "'"
 }
 
 // needEnds is for a test of a kill that only a pidfd can tell of. On an older kernel that is a known bug.
