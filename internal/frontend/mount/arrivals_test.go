@@ -303,6 +303,18 @@ func TestAJobCleansUpInARunThatIsMovedAgain(t *testing.T) {
 	r.ok(syscall.Unlinkat(int(dir.Fd()), "first"))
 }
 
+func TestANewCommandRemovesWhatWasRefusedInAMovedDirectory(t *testing.T) {
+	r := newLoneRig(t)
+	m := r.mount(Config{})
+	r.plantRun("")
+	dir := r.openToRead(m.at("run/z"))
+	defer dir.Close()
+	r.moves("/result", "/run/z/new")
+	r.moves("/run/z", "/rerun/moved")
+	r.fails(syscall.Unlinkat(int(dir.Fd()), "new"), syscall.EBUSY)
+	r.ok(exec.Command("rm", m.at("rerun/moved/new")).Run())
+}
+
 func TestADeleteInBatchesIsOneWalk(t *testing.T) {
 	const batch = 10
 	r := newLoneRig(t)

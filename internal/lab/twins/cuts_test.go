@@ -4,7 +4,9 @@ package twins
 
 import (
 	"bytes"
+	"errors"
 	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -54,7 +56,13 @@ func (w *world) writeAfterCut(s *site) {
 	case !w.trashedSince(before.Version, h.ownFiles()):
 		w.wrong("the trash lacks what %v makes of any file that its writer had", c)
 	}
-	_, err = w.removeAndFetch(file.path)
+	// A killed mount counts as a live writer until its lease has lapsed.
+	for deadline := time.Now().Add(stuck); ; time.Sleep(100 * time.Millisecond) {
+		_, err = w.removeAndFetch(file.path)
+		if !errors.Is(err, client.ErrBusy) || !file.killedWriter || time.Now().After(deadline) {
+			break
+		}
+	}
 	w.check(err)
 }
 

@@ -30,6 +30,7 @@ type entry struct {
 	firstUnsaved int            // So many of those are known to have been saved.
 	displacing   bool           // It has been emptied while another mount may have been writing it.
 	deadLock     bool           // A killed mount may still hold one.
+	killedWriter bool           // A mount was killed while it had the file open for writing.
 	deadName     bool           // A killed mount, or a hole while it was displacing, may have left it unfinished.
 }
 
