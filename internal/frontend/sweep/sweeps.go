@@ -207,7 +207,7 @@ func (r *Removal) guardSweep(p part) error {
 	if lastMove(r.Steps) > p.Since {
 		p.Since = max(p.Since, r.begunAnew(p))
 	}
-	if queue, listed := r.queue(); listed && queue != "" && queue == p.Queue && false {
+	if queue, listed := r.queue(); listed && queue != "" && queue == p.Queue {
 		level, _ := r.arrival()
 		p.levels = min(p.levels, level)
 	}
