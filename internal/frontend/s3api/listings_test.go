@@ -9,20 +9,13 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/lab/known"
 	"github.com/coppicefs/coppice/internal/lab/ports"
 )
 
 func TestADeleteTakesNoArrivalThatItDoesNotKnowOf(t *testing.T) {
 	const swap = "move run aside; move rerun run"
-	r := newRig(t)
-	var reserved ports.Set
-	t.Cleanup(reserved.Release)
-	config := Config{Listen: must(reserved.Any()), Keys: OneKey{"id", "secret", r.tree}, ListingsDir: t.TempDir()}
-	url, stop := serveUntilStopped(t, config)
-	second, _ := serveUntilStopped(t, Config{Listen: "127.0.0.1:0", Keys: config.Keys})
-	third, _ := serveUntilStopped(t, Config{Listen: "127.0.0.1:0", Keys: config.Keys})
-	endpoints := map[string]string{"1": url, "2": second, "3": third}
-	for name, story := range map[string]string{
+	tell(t, map[string]string{
 		"a swapped run":                   "list run/; " + swap + "; refused run/a/1; refused run/a/1; restart; refused run/a/1; read run/a/1; delete run/a/1",
 		"a batch":                         "list run/; " + swap + "; batch run/a/1",
 		"a replaced file":                 "list run/; move result run/z/1; refused run/z/1; list run/; refused run/z/1; named run/z/1",
@@ -77,7 +70,28 @@ func TestADeleteTakesNoArrivalThatItDoesNotKnowOf(t *testing.T) {
 		"copies at a second":              "list run/; via 2; copy run/a/1 aside/1; move result run/a/2; via 3; list run/; refused run/a/2",
 		"a move before a second":          "move result run/z/2; list run/a/; delete run/a/1; via 2; list run/z/; delete run/z/2",
 		"a look long before":              "dir run/; move result run/z/2; dir run/z/; delete run/z/2",
-	} {
+	})
+}
+
+// No endpoint sees enough of the reads to tell that the run is being moved.
+func TestAMoveByDownloadsThroughSeveralEndpointsLeavesWhatCameBehindThem(t *testing.T) {
+	known.Bug(t)
+	tell(t, map[string]string{
+		"downloads in turn": "list run/; via 2; read run/a/1; via 3; read run/z/1; move result run/z/2; via 1; list run/; refused run/z/2",
+	})
+}
+
+// tell plays each story of one program's requests and of other clients' moves, in a directory of its own.
+func tell(t *testing.T, stories map[string]string) {
+	r := newRig(t)
+	var reserved ports.Set
+	t.Cleanup(reserved.Release)
+	config := Config{Listen: must(reserved.Any()), Keys: OneKey{"id", "secret", r.tree}, ListingsDir: t.TempDir()}
+	url, stop := serveUntilStopped(t, config)
+	second, _ := serveUntilStopped(t, Config{Listen: "127.0.0.1:0", Keys: config.Keys})
+	third, _ := serveUntilStopped(t, Config{Listen: "127.0.0.1:0", Keys: config.Keys})
+	endpoints := map[string]string{"1": url, "2": second, "3": third}
+	for name, story := range stories {
 		program := func(o *s3.Options) { o.AppID = name } // Each story is of a program of its own.
 		r.Client = s3.New(dial(url, "id", "secret").Options(), program)
 		top, tx := name+"/", r.tree.Begin()
