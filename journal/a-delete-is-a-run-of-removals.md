@@ -47,8 +47,51 @@ Without the reads, a consumer's GET at one endpoint did not let it delete at the
 **Cost.** Once a second, for each client and endpoint, a delete or a copy carries a note, and is applied by itself in the committer. A delete of a key that has ever been moved makes one more read.
 So does a GET of one, at most once a second unless the move is newer. A refusal, and a read of an arrival during the client's own delete, each make one more commit.
 
+`.ci/deletes/balanced` races a move against aws 1.45, rclone 1.60 and s3fs, behind nginx's round robin over three endpoints. In two races of three, an endpoint or the committer is killed just before the move.
+
+| | races | files lost |
+|---|---|---|
+| 2802e2b1 | 72 | 8, by rclone and s3fs |
+| now | 228 | 0 |
+
+## Plain jobs
+
+`.ci/deletes/plain-jobs` runs these, with the moves made on another mount. The last column is a trial (34a43b99) that also refuses the two cases which stay: every unread arrival of the last minute, listed or not, and every queue's.
+
+| program | 2802e2b1 | now | the trial |
+|---|---|---|---|
+| Snakemake 7.21 on one mount; cwltool on one mount | works | works | works |
+| Snakemake's master on another mount, with `shadow` and `temp` files | refused | works | works |
+| the same with `temp` directories | works | works | refused |
+| `rsync --delete` and `rclone sync`, each after an arrival, three times running | works | works | refused |
+| `git clean` after an arrival | works | works | refused |
+| a consumer that reads or renames its jobs; `rsync --remove-source-files`; `rclone move` | works | works | works |
+| a job that cleans up in a run that was swapped before it began | works | works | works |
+| a consumer of one queue that drops jobs unread | works | works | refused |
+| a master that makes each task's directory, and clears it unread | works | works | refused |
+| **a master that clears, unread, directories that its workers have made and moved outputs into** | works | **refused** | refused |
+| **a consumer of two queues that drops jobs unread** | works | **refused** | refused |
+| **a consumer that drops jobs unread, and also removes files of its own** | works | **refused** | refused |
+
+The trial's Snakemake ran before a touch counted for the file's directory, so it might pass now. rsync, rclone and git would not, and they decided it: both cases stay, as known issues with marked tests.
+
+By the repository's stories, these are newly refused too, if they remove an arrival unread and within a minute of their last removal:
+
+- One thread that clears a second run, which was archived after its first removal. Two `rm` commands work.
+- A master that clears a task in which a worker has moved a file from one subdirectory to another, or up from one.
+- An S3 tool that syncs or drains a prefix again, unless that is a queue. Its new run cannot be told from rclone's second pass.
+- An S3 client that has copied a key.
+- Any program outside the PID namespace of a contained mount, even after a read.
+
+## What is still taken
+
+- What comes behind a move by *downloads* that are spread over several endpoints. No endpoint sees most of the reads, and to share each would make every GET a commit. It has a marked test.
+- What a second pass finds after it has removed nothing for a minute, as a slow `rclone sync` may. That pause ends a delete, and without such an end a refusal would stand for good. This was not run.
+
 ## Wrong guesses
 
+- We took every command of a job for one delete. The second of two `rsync --delete` was then refused what had come between them. A command that lists the top itself, and goes where its job has been at work, is a new delete.
+- Snakemake with `temp` directories passed our first test, since its master had made their parent. With five samples and a parent that was there, it was refused. [A touch now counts as a read](bugs/snakemake-could-not-remove-a-temporary-output.md).
 - We let any standing refusal end a process's queues. One refusal then stopped consumers in unrelated directories. It counts only beneath what has been listed.
 - We counted a job's opens as we had a thread's, from its first reading of a directory. A session that took one checksum of a tree after another then had a delete that began minutes earlier. Only its last reading counts.
 - We forgot that an empty directory cannot be opened as a file. A job that had read all of an arrival could not remove its empty subdirectories. The random test of rival tasks found both.

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"github.com/coppicefs/coppice/client"
 )
@@ -167,14 +168,17 @@ func TestProgramsRemoveTheArrivalsThatTheyMeanTo(t *testing.T) {
 		"a copy's last stat":             "copy run; move result run/z/old; stat run/z/old; hold run; list run/z; busy run/z/old",
 		"the stat of a late name": "list run/z/3/4/5/6/7/8/9/10/11; move result " + deep + "/new; copy " + deep + "; move rerun/z/old " + deep +
 			"/new; stat " + deep + "/new; hold run/z/3/4/5/6/7/8/9/10/11; list " + deep + "; busy " + deep + "/new",
-		"a save after a copy":           "copy run; move run/z/old run/z/saved; clear run",
-		"a look at a part":              "list run/a; read run/a/first; move result run/a/new; clear run/a",
-		"a queue that was read":         "move rerun/z/old run/a/job; copy run/a; remove run/a/job; move result run/a/new; list run/a; remove run/a/new",
-		"a copy by another thread":      "list run/a; aside run/a/first; aside run/a/second; move result run/a/new; list run/a; busy run/a/new",
-		"a copy that passes one over":   "write run/a/third; list run/a; read run/a/first; read run/a/second; move result run/a/new; list run/a; busy run/a/new",
-		"an output that it has touched": "remove run/a/first; move result run/z/new; touch run/z/new; remove run/z/new",
-		"a task that it has made":       "clear run/a; mkdir run/task; move result run/task/new; clear run/task",
-		"a queue beside a refusal":      "list run/z; move result run/z/old; busy run/z/old; move rerun run/a/job; clear run/a",
+		"a save after a copy":             "copy run; move run/z/old run/z/saved; clear run",
+		"a look at a part":                "list run/a; read run/a/first; move result run/a/new; clear run/a",
+		"a queue that was read":           "move rerun/z/old run/a/job; copy run/a; remove run/a/job; move result run/a/new; list run/a; remove run/a/new",
+		"a copy by another thread":        "list run/a; aside run/a/first; aside run/a/second; move result run/a/new; list run/a; busy run/a/new",
+		"a copy that passes one over":     "write run/a/third; list run/a; read run/a/first; read run/a/second; move result run/a/new; list run/a; busy run/a/new",
+		"an output that it has touched":   "remove run/a/first; move result run/z/new; touch run/z/new; remove run/z/new",
+		"a directory that it has stamped": "remove run/a/first; move rerun run/z/out; write run/z/out/stamp; touch run/z/out/stamp; clear run/z/out",
+		"an arrival after a stamp":        "remove run/a/first; move rerun run/z/out; touch run/z/out; move result run/z/out/new; list run/z/out; busy run/z/out/new",
+		"a sync that copies times":        "remove run/a/first; move rerun/a run/z/in; date run/z/in; date run/z/in/second; list run/z/in; busy run/z/in/second",
+		"a task that it has made":         "clear run/a; mkdir run/task; move result run/task/new; clear run/task",
+		"a queue beside a refusal":        "list run/z; move result run/z/old; busy run/z/old; move rerun run/a/job; clear run/a",
 	} {
 		var told sync.WaitGroup
 		told.Go(func() {
@@ -211,6 +215,8 @@ func (r *rig) tell(m mounted, name, story string) {
 			reader.Go(func() { _, err = os.ReadFile(path) }) // This goroutine has its thread to itself.
 			reader.Wait()
 		case "touch":
+			err = unix.Utimes(path, nil)
+		case "date":
 			err = os.Chtimes(path, time.Now(), time.Now())
 		case "mkdir":
 			err = os.Mkdir(path, 0o700)

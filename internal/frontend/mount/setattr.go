@@ -96,7 +96,7 @@ func (f *fileCalls) SetAttr(signal <-chan struct{}, in *fuse.SetAttrIn, out *fus
 	c := f.changing(signal, in.Caller)
 	n := f.table.node(in.NodeId)
 	err := noRoom(f.setAttr(conn.WaitingForRoom(c, roomWait), n, in))
-	if err == nil && in.Valid&(fuse.FATTR_MTIME|fuse.FATTR_SIZE) == fuse.FATTR_MTIME {
+	if err == nil && in.Valid&(fuse.FATTR_MTIME_NOW|fuse.FATTR_SIZE) == fuse.FATTR_MTIME_NOW {
 		f.names.noteTouched(in.Caller, n)
 	}
 	out.SetTimeout(f.describe(n, &out.Attr))
