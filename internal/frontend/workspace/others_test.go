@@ -16,6 +16,7 @@ import (
 	"github.com/coppicefs/coppice/client/admin"
 	tokens "github.com/coppicefs/coppice/internal/engine/access"
 	"github.com/coppicefs/coppice/internal/frontend/fusedev"
+	"github.com/coppicefs/coppice/internal/lab/known"
 	"github.com/coppicefs/coppice/internal/server"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
@@ -180,6 +181,18 @@ func TestNoLaterMountIsWrittenAroundTheCommit(t *testing.T) {
 			r.has("/run", "out=former")
 		})
 	}
+}
+
+func TestNoLaterMountIsWrittenWhileTheSupervisorIsStopped(t *testing.T) {
+	known.Bug(t)
+	r := newRigAlone(t)
+	r.put("/run/out", "former")
+	lab := r.sharedDir() + "/lab"
+	r.ok(os.Mkdir(lab, 0o755))
+	task := r.start("cd /; kill -STOP $PPID; "+pause+"; echo part >"+lab+"/run/out; kill -CONT $PPID; exit 3", job{}).paused()
+	r.mountOn(lab)
+	task.exits(3)
+	r.has("/run", "out=former")
 }
 
 func TestLaterMountsShowTheViewOrAnotherTree(t *testing.T) {

@@ -18,6 +18,7 @@ import (
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/internal/frontend/mount"
+	"github.com/coppicefs/coppice/internal/lab/known"
 	"github.com/coppicefs/coppice/internal/sdk/lease"
 )
 
@@ -566,6 +567,15 @@ func TestARerunAddsToTheLogOfAFailedTask(t *testing.T) {
 	if data, _, err := r.client.WithUnfinished().ReadFile(t.Context(), "/run/log"); string(data) != "1\n2\n" {
 		t.Errorf("the log has %q: %v", data, err)
 	}
+}
+
+// Sort opens its output as a program does that is to change a part of it, and nothing tells of its ftruncate.
+func TestARerunReplacesAPartThatItEmptiesAfterTheOpen(t *testing.T) {
+	known.Bug(t)
+	r := newRig(t)
+	r.leaveParts("half", "/run/out")
+	r.start("echo whole | sort -o out", job{}).exits(0)
+	r.has("/run", "out=whole")
 }
 
 func TestATaskReadsAFileThatWasFinishedAsItSawIt(t *testing.T) {
