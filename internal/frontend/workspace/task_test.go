@@ -18,6 +18,7 @@ import (
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/internal/frontend/mount"
+	"github.com/coppicefs/coppice/internal/lab/known"
 	"github.com/coppicefs/coppice/internal/sdk/lease"
 )
 
@@ -62,6 +63,48 @@ func TestRebase(t *testing.T) {
 				r.isTidy()
 			})
 		}
+	}
+}
+
+func TestAFileThatWasOnlyOpenedForWritingIsNoChange(t *testing.T) {
+	t.Parallel()
+	for name, j := range map[string]job{"root": {}, "user": {Unprivileged: true}} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			r.put("/run/d/db", "old")
+			r.put("/run/edited", "old")
+			task := r.start("cat <>d/db >out; cp -p edited was; printf new 1<>edited; touch -r was edited; rm was; "+pause, j).paused()
+			r.put("/run/d/db", "rival")
+			r.move("/run/d", "/run/e")
+			task.exits(0)
+			r.has("/run", "e/db=rival edited=new out=old")
+		})
+	}
+}
+
+func TestKeptWorkShowsNoInputAsZeros(t *testing.T) {
+	t.Parallel()
+	for _, state := range []State{Failed, Killed} {
+		t.Run(string(state), func(t *testing.T) {
+			r := newRig(t)
+			r.put("/run/reads", "1")
+			task := r.start("mkdir out; mv reads out; touch -d @5 out; "+pause+"; exit 3", job{}).paused()
+			if state == Killed {
+				task.kill()
+			} else {
+				task.exits(3)
+			}
+			work := r.kept(state)
+			if data, err := os.ReadFile(work + "/files/out/reads"); err == nil && string(data) != "1" {
+				t.Errorf("it has %q", data)
+			}
+			_, err := r.publish(work, Again{})
+			r.ok(err)
+			r.has("/run", "out/reads=1")
+			if dir, err := r.client.Stat(t.Context(), "/run/out"); err != nil || dir.GetMtimeNs() != 5e9 {
+				t.Error("the directory has lost its time:", dir, err)
+			}
+		})
 	}
 }
 
@@ -524,6 +567,15 @@ func TestARerunAddsToTheLogOfAFailedTask(t *testing.T) {
 	if data, _, err := r.client.WithUnfinished().ReadFile(t.Context(), "/run/log"); string(data) != "1\n2\n" {
 		t.Errorf("the log has %q: %v", data, err)
 	}
+}
+
+// Sort opens its output as a program does that is to change a part of it, and nothing tells of its ftruncate.
+func TestARerunReplacesAPartThatItEmptiesAfterTheOpen(t *testing.T) {
+	known.Bug(t)
+	r := newRig(t)
+	r.leaveParts("half", "/run/out")
+	r.start("echo whole | sort -o out", job{}).exits(0)
+	r.has("/run", "out=whole")
 }
 
 func TestATaskReadsAFileThatWasFinishedAsItSawIt(t *testing.T) {
