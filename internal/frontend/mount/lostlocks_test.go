@@ -67,7 +67,7 @@ func TestALostLockFencesEveryUser(t *testing.T) {
 	r.ok(writeAs(neighbour, files["own"], "new"))
 	pages, err := syscall.Mmap(int(files["mapped"].Fd()), 0, 3, syscall.PROT_WRITE, syscall.MAP_SHARED)
 	r.ok(err)
-	copy(pages, "bad")
+	r.storeIn(pages, "bad")
 
 	line.Cut()
 	next := r.other.NewLock(client.Flock)
