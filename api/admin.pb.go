@@ -1767,6 +1767,7 @@ type Collection struct {
 	CopiedBytes    uint64                 `protobuf:"varint,13,opt,name=copied_bytes,json=copiedBytes" json:"copied_bytes,omitempty"`
 	DeletedObjects uint64                 `protobuf:"varint,14,opt,name=deleted_objects,json=deletedObjects" json:"deleted_objects,omitempty"` // commits and orphans too
 	DeletedBytes   uint64                 `protobuf:"varint,15,opt,name=deleted_bytes,json=deletedBytes" json:"deleted_bytes,omitempty"`
+	KeptBy         []string               `protobuf:"bytes,16,rep,name=kept_by,json=keptBy" json:"kept_by,omitempty"` // after an audit: what may still keep bytes that were discarded from the trash
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1904,6 +1905,13 @@ func (x *Collection) GetDeletedBytes() uint64 {
 		return x.DeletedBytes
 	}
 	return 0
+}
+
+func (x *Collection) GetKeptBy() []string {
+	if x != nil {
+		return x.KeptBy
+	}
+	return nil
 }
 
 type SwitchCollectionRequest struct {
@@ -2343,7 +2351,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x0eCollectRequest\x12\x17\n" +
 	"\adry_run\x18\x01 \x01(\bR\x06dryRun\x12\x14\n" +
 	"\x05audit\x18\x02 \x01(\bR\x05audit\x12\x18\n" +
-	"\arecount\x18\x03 \x01(\bR\arecount\"\xf4\x03\n" +
+	"\arecount\x18\x03 \x01(\bR\arecount\"\x8d\x04\n" +
 	"\n" +
 	"Collection\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\tR\x04step\x12\x17\n" +
@@ -2364,7 +2372,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x0fcompacted_packs\x18\f \x01(\x04R\x0ecompactedPacks\x12!\n" +
 	"\fcopied_bytes\x18\r \x01(\x04R\vcopiedBytes\x12'\n" +
 	"\x0fdeleted_objects\x18\x0e \x01(\x04R\x0edeletedObjects\x12#\n" +
-	"\rdeleted_bytes\x18\x0f \x01(\x04R\fdeletedBytes\")\n" +
+	"\rdeleted_bytes\x18\x0f \x01(\x04R\fdeletedBytes\x12\x17\n" +
+	"\akept_by\x18\x10 \x03(\tR\x06keptBy\")\n" +
 	"\x17SwitchCollectionRequest\x12\x0e\n" +
 	"\x02on\x18\x01 \x01(\bR\x02on\"E\n" +
 	"\x18SwitchCollectionResponse\x12\x15\n" +

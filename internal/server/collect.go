@@ -66,7 +66,7 @@ func (s *Server) Collect(req *api.CollectRequest, stream api.Admin_CollectServer
 			step, _ = c.GetStep(), stream.Send(c) // a broken stream ends its context, and so the collection
 		}
 	}
-	if _, err := t.collector.Collect(stream.Context(), request); err != nil {
+	if err := t.collector.CollectFor(stream.Context(), request); err != nil {
 		return api.AsError(err)
 	}
 	return nil

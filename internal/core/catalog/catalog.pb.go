@@ -1046,6 +1046,8 @@ type Schedule struct {
 	Fingerprint   uint64                 `protobuf:"fixed64,9,opt,name=fingerprint" json:"fingerprint,omitempty"`                            // of what it kept
 	Unfinished    bool                   `protobuf:"varint,10,opt,name=unfinished" json:"unfinished,omitempty"`                              // it left work to the next
 	BehindSinceMs int64                  `protobuf:"varint,11,opt,name=behind_since_ms,json=behindSinceMs" json:"behind_since_ms,omitempty"` // since when every collection has left garbage for lack of time; 0 if the last did not
+	Discards      uint64                 `protobuf:"varint,12,opt,name=discards" json:"discards,omitempty"`                                  // so many items had ever been discarded from the trash at the horizon
+	DiscardedBy   uint64                 `protobuf:"varint,13,opt,name=discarded_by,json=discardedBy" json:"discarded_by,omitempty"`         // and so many already at this checkpoint
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1129,6 +1131,20 @@ func (x *Schedule) GetBehindSinceMs() int64 {
 	return 0
 }
 
+func (x *Schedule) GetDiscards() uint64 {
+	if x != nil {
+		return x.Discards
+	}
+	return 0
+}
+
+func (x *Schedule) GetDiscardedBy() uint64 {
+	if x != nil {
+		return x.DiscardedBy
+	}
+	return 0
+}
+
 // Counts describes the collector's table of reference counts: see package counts.
 type Counts struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -1150,7 +1166,7 @@ type Counts struct {
 	AuditedMs       int64  `protobuf:"varint,13,opt,name=audited_ms,json=auditedMs" json:"audited_ms,omitempty"`          // when the last audit ended, or else when the table was started
 	AuditFailure    string `protobuf:"bytes,14,opt,name=audit_failure,json=auditFailure" json:"audit_failure,omitempty"`  // why the audit cannot go on
 	Miscount        string `protobuf:"bytes,15,opt,name=miscount" json:"miscount,omitempty"`                              // how the counts were found wrong; while it is set, nothing is deleted
-	Discards        uint64 `protobuf:"varint,18,opt,name=discards" json:"discards,omitempty"`                             // so many items had ever been discarded from the trash when erase_before was set
+	Discards        uint64 `protobuf:"varint,18,opt,name=discards" json:"discards,omitempty"`                             // when erase_before was set: the items ever discarded from the horizon's trash, plus those from the newest
 	EraseBefore     uint64 `protobuf:"varint,19,opt,name=erase_before,json=eraseBefore" json:"erase_before,omitempty"`    // a pack with a lower number may hold discarded bytes
 	SearchDue       bool   `protobuf:"varint,20,opt,name=search_due,json=searchDue" json:"search_due,omitempty"`          // the next audit has yet to look at every such pack
 	unknownFields   protoimpl.UnknownFields
@@ -1779,7 +1795,7 @@ const file_internal_core_catalog_catalog_proto_rawDesc = "" +
 	"\n" +
 	"expires_ms\x18\x02 \x01(\x03R\texpiresMs\x12\x1f\n" +
 	"\vdowntime_ms\x18\t \x01(\x04R\n" +
-	"downtimeMs\"\x88\x02\n" +
+	"downtimeMs\"\xc7\x02\n" +
 	"\bSchedule\x12\x18\n" +
 	"\ahorizon\x18\x02 \x01(\x04R\ahorizon\x12#\n" +
 	"\rcatalog_since\x18\x03 \x01(\x04R\fcatalogSince\x12\x14\n" +
@@ -1791,7 +1807,9 @@ const file_internal_core_catalog_catalog_proto_rawDesc = "" +
 	"unfinished\x18\n" +
 	" \x01(\bR\n" +
 	"unfinished\x12&\n" +
-	"\x0fbehind_since_ms\x18\v \x01(\x03R\rbehindSinceMsJ\x04\b\x01\x10\x02J\x04\b\x05\x10\tJ\x04\b\x14\x10\x15J\x04\b\x15\x10\x16J\x04\b\x1e\x10\x1f\"\x90\x05\n" +
+	"\x0fbehind_since_ms\x18\v \x01(\x03R\rbehindSinceMs\x12\x1a\n" +
+	"\bdiscards\x18\f \x01(\x04R\bdiscards\x12!\n" +
+	"\fdiscarded_by\x18\r \x01(\x04R\vdiscardedByJ\x04\b\x01\x10\x02J\x04\b\x05\x10\tJ\x04\b\x14\x10\x15J\x04\b\x15\x10\x16J\x04\b\x1e\x10\x1f\"\x90\x05\n" +
 	"\x06Counts\x12\x14\n" +
 	"\x05begun\x18\x01 \x01(\x04R\x05begun\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\fR\x04root\x12\x14\n" +

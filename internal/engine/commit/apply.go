@@ -9,6 +9,7 @@ import (
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/core/claims"
 	"github.com/coppicefs/coppice/internal/core/codec"
+	"github.com/coppicefs/coppice/internal/core/counts"
 	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/engine/access"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
@@ -315,7 +316,13 @@ func (tx transaction) adopt(g *ExternalSubtree, entry *namespace.Entry, source *
 	if source.GetVersion() == 0 || tx.GetWho() == Discarder { // A discard leaves out what is damaged.
 		source.Reset()
 	}
-	rows := []catalog.Change{catalog.Externals.SetWithEntry(catalog.ChangeKey(tx.commit.Number, len(tx.commit.Changes)), source, entry)}
+	// An entry that refers to nothing needs no row. One would put a tiny file's bytes in the catalog, whose packs cannot be erased.
+	var rows []catalog.Change
+	var refs counts.References
+	refs.AddEntry(entry)
+	if len(refs) > 0 {
+		rows = append(rows, catalog.Externals.SetWithEntry(catalog.ChangeKey(tx.commit.Number, len(tx.commit.Changes)), source, entry))
+	}
 	for _, pack := range g.GetPacks() {
 		rows = append(rows, catalog.Packs.Set(pack.GetId(), &catalog.Pack{Added: tx.commit.Number, Size: pack.GetSize()}))
 	}

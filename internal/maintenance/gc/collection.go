@@ -44,6 +44,8 @@ type collection struct {
 	spill     spill
 	forgotten uint64 // A scratch table no longer has the counts from this number on.
 
+	discardedBy uint64 // No version from this checkpoint on has what was discarded before the horizon.
+
 	nursery    uint64 // No collection has judged the packs from this number on.
 	unfinished bool   // Some packs are to be judged again by the next collection.
 	behind     bool   // Garbage is left to the next collection, for lack of time or memory.
@@ -125,6 +127,10 @@ func (c *collection) collect(ctx context.Context, limit uint64) error {
 	if err != nil {
 		return err
 	}
+	c.discardedBy, err = c.firstWithoutDiscarded(k, last)
+	if err != nil {
+		return err
+	}
 	c.report.Horizon = k.horizon.Number
 	c.nursery = last.GetHorizon() + 1
 	c.packCursor = cmp.Or(c.packCursor, last.GetPackCursor()) // This server may be new to the work.
@@ -137,6 +143,9 @@ func (c *collection) collect(ctx context.Context, limit uint64) error {
 		return c.stopDeletion(ctx, err)
 	}
 	if err != nil || c.DryRun {
+		return err
+	}
+	if err := c.reportUnerased(ctx, k); err != nil {
 		return err
 	}
 	c.cfg.AtPoint(ctx, BeforeFinish)
