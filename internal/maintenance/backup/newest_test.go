@@ -2,7 +2,6 @@ package backup_test
 
 import (
 	"context"
-	"fmt"
 	"strings"
 	"sync"
 	"testing"
@@ -36,7 +35,8 @@ func TestARestoreChoosesTheBackupThatHasJustFinished(t *testing.T) {
 // lateStore hides every new object for a while, but for the manifests.
 type lateStore struct {
 	objstore.Store
-	stored sync.Map // It has the time of each key's Put.
+	stored *sync.Map // It has the time of each key's Put.
+	delay  time.Duration
 }
 
 func (s *lateStore) Put(ctx context.Context, key string, data []byte) error {
@@ -47,7 +47,7 @@ func (s *lateStore) Put(ctx context.Context, key string, data []byte) error {
 func (s *lateStore) hides(key string) bool {
 	at, _ := s.stored.Load(key)
 	when, _ := at.(time.Time)
-	return !strings.HasPrefix(key, "backup") && time.Since(when) < backup.DefaultSettle-time.Second
+	return !strings.HasPrefix(key, "backup") && time.Since(when) < s.delay
 }
 
 func (s *lateStore) Get(ctx context.Context, key string, r objstore.Range) ([]byte, error) {
@@ -65,14 +65,14 @@ func (s *lateStore) Head(ctx context.Context, key string) (objstore.Object, erro
 }
 
 func TestWhatABackupHasJustStoredIsNotTakenForLost(t *testing.T) {
-	take := func(w *world, vault objstore.Store) {
-		c := backup.NewCopier(w.Store, vault)
+	take := func(w *world, vault *lateStore) {
+		c := backup.NewCopier(w.Store, &lateStore{Store: vault.Store, stored: vault.stored}) // Its gateway shows them at once.
 		c.Quick, c.Settle = true, 0
 		_, err := c.Take(w.t.Context(), w.Register.Root(), func(d *api.Damage) { w.t.Error(d) })
 		w.must(err)
 	}
-	for name, read := range map[string]func(*world, objstore.Store){
-		"by a reader that began before it": func(w *world, vault objstore.Store) {
+	for name, read := range map[string]func(*world, *lateStore){
+		"by a reader that began before it": func(w *world, vault *lateStore) {
 			var following sync.WaitGroup
 			defer following.Wait()
 			following.Go(func() {
@@ -86,7 +86,7 @@ func TestWhatABackupHasJustStoredIsNotTakenForLost(t *testing.T) {
 			_, err = files.Lookup("/new/000")
 			w.must(err)
 		},
-		"by a repair": func(w *world, vault objstore.Store) {
+		"by a repair": func(w *world, vault *lateStore) {
 			take(w, vault)
 			key, offset := w.placeOf(w.bodyOf("/new/000"))
 			FlipBit(w.t, w.Store, key, offset)
@@ -106,11 +106,8 @@ func TestWhatABackupHasJustStoredIsNotTakenForLost(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				calm := func() objstore.Store { return objstore.Retry(fakestore.NewInProcess(fakestore.Faults{}, 1)) }
-				w, vault := start(t, calm(), commitlog.NewRoot()), &lateStore{Store: calm()}
-				for i := range 40 { // A backup asks about a few of its packs, and so would wait for all of a small tree's.
-					w.fill(fmt.Sprint("/old", i))
-					Checkpoint()
-				}
+				w, vault := start(t, calm(), commitlog.NewRoot()), &lateStore{calm(), new(sync.Map), backup.DefaultSettle - time.Second}
+				w.fill("/old")
 				take(w, vault)
 				w.fill("/new")
 				Checkpoint()
