@@ -19,6 +19,14 @@ func TestFindDatesAnEntryOfFormat5ByItsVersion(t *testing.T) {
 	}
 }
 
+func TestFindTakesForNewerWhatADelayedCommitHasBrought(t *testing.T) {
+	then := time.Unix(1000, 0) // Version 6 had been dated, but readers still saw version 5.
+	s := search{FindOptions: FindOptions{Newer: then}, old: 5, pastNewer: 5}
+	if !s.matches("/f", &Entry{Kind: api.Kind_FILE, MtimeNs: 1, CtimeNs: then.UnixNano() - 5e9, Attached: 6, Changed: 6}) {
+		t.Error("a search before that time could not find the file, and one for what is newer does not")
+	}
+}
+
 func TestFindLeavesOutAndCountsWhatNothingDates(t *testing.T) {
 	then := time.Unix(1000, 0) // The history starts later, at version 5.
 	for _, s := range []*search{

@@ -79,16 +79,14 @@ func (s *search) changeTime(e *Entry) time.Time {
 	if version > s.pastOlder && changed.Before(s.Older) {
 		changed = s.Older
 	}
-	if e.Attached > s.pastNewer && changed.Before(s.Newer) {
-		changed = s.Newer
-	}
 	return changed
 }
 
 // meetsTimes reports whether an entry is known to meet Newer and Older. It counts one of which nothing tells.
 func (s *search) meetsTimes(e *Entry) bool {
 	changed := s.changeTime(e)
-	tooOld := changed.Before(s.Newer)
+	// The history knows better, if the entry is undated or its commit had to wait for the store.
+	tooOld := changed.Before(s.Newer) && e.Attached <= s.pastNewer
 	switch {
 	case !s.Older.IsZero() && !changed.Before(s.Older):
 		return false

@@ -82,6 +82,38 @@ func refuseVoidFlags(cmd *cobra.Command) {
 	}
 }
 
+// refuseRepeats makes a command, and those beneath it, refuse a second value for a flag that would drop the first.
+// The flags of serve and mount are settings, of which a later one overrides a default from a unit file or fstab.
+func refuseRepeats(cmd *cobra.Command) {
+	if cmd.Name() == "serve" || cmd.Name() == "mount" {
+		return
+	}
+	cmd.LocalFlags().VisitAll(func(flag *pflag.Flag) {
+		_, isList := flag.Value.(pflag.SliceValue)
+		_, isGrants := flag.Value.(*grantsValue)
+		if !isList && !isGrants && flag.Value.Type() != "bool" {
+			flag.Value = &single{Value: flag.Value}
+		}
+	})
+	for _, sub := range cmd.Commands() {
+		refuseRepeats(sub)
+	}
+}
+
+// single is a flag that takes one value.
+type single struct {
+	pflag.Value
+	given *string
+}
+
+func (v *single) Set(text string) error {
+	if v.given != nil && *v.given != text {
+		return fmt.Errorf("it takes one value, and has %q already", *v.given)
+	}
+	v.given = &text
+	return v.Value.Set(text)
+}
+
 // needFlag refuses, with a reason, a command line that has none of the named flags.
 func needFlag(cmd *cobra.Command, why string, names ...string) {
 	checkFlags(cmd, func(flags *pflag.FlagSet) error {

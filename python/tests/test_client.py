@@ -63,7 +63,7 @@ REFUSALS: list[tuple[type[Exception], str, Callable[[Client, str], object]]] = [
     (FileNotFoundError, "missing", lambda t, d: t.mkdir(f"{d}/missing/child")),
     (FileNotFoundError, "missing", lambda t, d: t.move(f"{d}/missing", f"{d}/new/place")),
     (FileNotFoundError, "missing", lambda t, d: t.upload("missing", f"{d}/new/place")),
-    (FileNotFoundError, "no version", lambda t, d: t.at("mistyped").exists(d)),
+    (coppice.ExpiredError, "no version", lambda t, d: t.at("mistyped").exists(d)),
     (FileExistsError, "file", lambda t, d: t.open(f"{d}/file", "x")),
     (FileExistsError, "file", lambda t, d: t.write_bytes(f"{d}/file", LARGE, replace=False)),
     (FileExistsError, "file", lambda t, d: t.write_many([(f"{d}/file", b"x")] * 20_000, replace=False)),

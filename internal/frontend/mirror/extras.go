@@ -30,7 +30,7 @@ func (s *syncing) deleteExtras(ctx context.Context) error {
 	var tops []string
 	var locals []localExtra
 	related, onlyParts := false, true
-	err := compare(ctx, s.View, s.local, s.tree, s.top, func(p pair) error {
+	err := s.compare(ctx, func(p pair) error {
 		related = related || p.onBothSides() && !p.tree.IsDir() && !p.local.IsDir()
 		if s.inSource(p) && !p.clashes() {
 			return ctx.Err()
@@ -118,8 +118,7 @@ func (s *syncing) removeAsSeen(root *os.Root, extra localExtra) error {
 	if err != nil {
 		return err
 	}
-	changed := !os.SameFile(now, extra.seen) || now.Size() != extra.seen.Size() || !now.ModTime().Equal(extra.seen.ModTime())
-	if now.IsDir() != extra.seen.IsDir() || changed && !now.IsDir() {
+	if now.IsDir() != extra.seen.IsDir() || !now.IsDir() && !isAsSeen(now, extra.seen) {
 		return errChangedSinceSeen(s.destination(extra.name))
 	}
 	err = root.Remove(extra.name)
@@ -132,6 +131,11 @@ func (s *syncing) removeAsSeen(root *os.Root, extra localExtra) error {
 	return nil
 }
 
+// isAsSeen reports whether a local file is one that was seen, and has not been written since. Nil is for none.
+func isAsSeen(now, seen fs.FileInfo) bool {
+	return seen != nil && os.SameFile(now, seen) && now.Size() == seen.Size() && now.ModTime().Equal(seen.ModTime())
+}
+
 func errChangedSinceSeen(path string) error {
-	return api.Errorf(api.Code_CONFLICT, path, "it has changed since the sync looked, and so is left as it is")
+	return api.Errorf(api.Code_CONFLICT, path, "it has changed since the copy looked, and so is left as it is")
 }

@@ -38,6 +38,8 @@ type Getter struct {
 	Merge bool
 
 	matches *matches // It is told of each file that is copied from a directory.
+	// mayReplace, if it is set, is asked about what has a file's name, just before the copy takes that.
+	mayReplace func(now fs.FileInfo) bool
 }
 
 func (g Getter) open(ctx context.Context, path string) (*client.File, error) {
@@ -141,6 +143,9 @@ func (g Getter) replace(root *os.Root, name string, info client.Info, create fun
 	temporary := filepath.Join(filepath.Dir(name), partPrefix+rand.Text()[:partLetters])
 	err := create(temporary)
 	if err == nil {
+		err = g.checkOccupant(root, name)
+	}
+	if err == nil {
 		err = root.Rename(temporary, name)
 	}
 	if err != nil {
@@ -149,6 +154,21 @@ func (g Getter) replace(root *os.Root, name string, info client.Info, create fun
 	}
 	g.Progress.done(1, info.Version)
 	return nil
+}
+
+// checkOccupant spares a local file that has come or changed during a fetch. A local disk has no trash.
+func (g Getter) checkOccupant(root *os.Root, name string) error {
+	if g.mayReplace == nil {
+		return nil
+	}
+	now, err := root.Lstat(name)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil
+	case err == nil && !g.mayReplace(now):
+		return errChangedSinceSeen(filepath.Join(root.Name(), name))
+	}
+	return err
 }
 
 // Tree copies a directory as it is at one version, so that local holds what
@@ -191,7 +211,7 @@ func (g Getter) Tree(ctx context.Context, from, local string) error {
 			if err != nil {
 				return err
 			}
-			if err := fetch(info); err != nil {
+			if err := fetch(info, nil); err != nil {
 				return err
 			}
 		}
@@ -238,8 +258,8 @@ func makeTop(local string, top client.Info) error {
 // A selection visits some entries beneath a directory, each after those that hold it.
 type selection func(fetcher) error
 
-// A fetcher copies an entry.
-type fetcher func(client.Info) error
+// A fetcher copies an entry. Without Merge it replaces only the local file that was seen, which may be nil.
+type fetcher func(info client.Info, seen fs.FileInfo) error
 
 // fetch copies the selected entries of a directory. It leaves out those that are unfinished, and then fails with them.
 func (g Getter) fetch(ctx context.Context, from string, local string, each selection) error {
@@ -257,7 +277,7 @@ func (g Getter) fetch(ctx context.Context, from string, local string, each selec
 	group.SetLimit(parallelGets)
 	large := make(chan struct{}, parallelLarge)
 	var left leftOut
-	err = each(func(info client.Info) error {
+	err = each(func(info client.Info, seen fs.FileInfo) error {
 		if info.IsDir() {
 			return m.makeDir(root, info)
 		}
@@ -265,12 +285,16 @@ func (g Getter) fetch(ctx context.Context, from string, local string, each selec
 			left.add(client.UnfinishedError(api.Join(from, info.Name)))
 			return nil
 		}
+		guarded := g
+		if !g.Merge {
+			guarded.mayReplace = func(now fs.FileInfo) bool { return isAsSeen(now, seen) }
+		}
 		group.Go(func() error {
 			if info.Size > largeGet {
 				large <- struct{}{}
 				defer func() { <-large }()
 			}
-			return g.entry(ctx, m, from, info, root)
+			return guarded.entry(ctx, m, from, info, root)
 		})
 		return ctx.Err()
 	})

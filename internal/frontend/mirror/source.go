@@ -51,7 +51,7 @@ func OpenSource(local string) (*Source, error) {
 
 // isSettled reports whether any change to a local file from now on will show in its times.
 func isSettled(local string, info fs.FileInfo) bool {
-	return time.Since(info.ModTime()).Abs() > settlesAfter && !isInMemory(local)
+	return time.Since(info.ModTime()).Abs() > settlesAfter && timesShowChanges(local)
 }
 
 // Metadata returns what makes a new file this process's user's, and no more open than the source.

@@ -38,6 +38,7 @@ type syncing struct {
 	left        leftOut
 	user        user
 	matches     *matches
+	devices     map[uint64]bool // See showsChanges.
 }
 
 // Put makes a directory of the tree like a local one.
@@ -70,7 +71,7 @@ func (s *syncing) run(ctx context.Context) error {
 			return err
 		}
 	}
-	s.user = currentUser()
+	s.user, s.devices = currentUser(), map[uint64]bool{}
 	s.matches = openMatches(s.Cache, s.Client.Internal().Conn.TreeIdentity(), s.tree, s.local)
 	defer s.matches.close()
 	if !s.up && !s.DryRun {
@@ -201,7 +202,7 @@ func (s *syncing) put(ctx context.Context) error {
 }
 
 func (s *syncing) get(ctx context.Context) error {
-	getter := Getter{View: s.View, Progress: s.Progress, matches: s.matches}
+	getter := Getter{View: s.View, Progress: s.Progress, Merge: s.Force, matches: s.matches}
 	return getter.fetch(ctx, s.tree, s.local, func(fetch fetcher) error {
 		return s.eachOfTheSource(ctx, func(p pair, m *modes) error {
 			if m != nil {
@@ -216,7 +217,7 @@ func (s *syncing) get(ctx context.Context) error {
 				s.Progress.Total.Add(int64(p.tree.Size))
 			}
 			s.shieldSource(p)
-			return fetch(p.tree)
+			return fetch(p.tree, p.local)
 		})
 	})
 }

@@ -141,10 +141,10 @@ class Client(View, Changes[int]):
             channel.close()
 
     @contextmanager
-    def _hold(self) -> Iterator[View]:
+    def _hold(self, at: str = "") -> Iterator[View]:
         """Is `snapshot` for one call. It commits no pin unless the block lasts some seconds."""
         with closing(self._bridge.take()) as channel:
-            yield self.at(channel.ask("hold"))
+            yield self.at(channel.ask("hold", at=at))
 
     def versions(self) -> list[NamedVersion]:
         return list(records(NamedVersion, self._bridge.answers("versions")))

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/client/admin"
 	"github.com/coppicefs/coppice/internal/frontend/mirror"
@@ -76,6 +77,46 @@ func TestAFetchDeletesNoLocalFileThatItHasNotSeen(t *testing.T) {
 			t.Errorf("%s: a second sync left %v: %v", name, left, err)
 		}
 	}
+}
+
+func TestAFetchReplacesNoLocalFileThatItHasNotSeen(t *testing.T) {
+	tree, ctx := servertest.Start(t, 1).Client(), t.Context()
+	_, err := tree.Put(ctx, "/reference/calls", []byte("from the tree"), client.PutOptions{Parents: true})
+	ok(t, err)
+	for _, c := range []struct{ existed, force bool }{{false, false}, {true, false}, {true, true}} {
+		local := t.TempDir()
+		if c.existed {
+			ok(t, os.WriteFile(local+"/calls", nil, 0o600))
+		}
+		syncer := mirror.Syncer{Client: tree, View: tree.View, Force: c.force, Progress: new(mirror.Progress)}
+		syncer.Tell = func(_, _ string) { ok(t, os.WriteFile(local+"/calls", []byte("result"), 0o600)) }
+		refusal := syncer.Get(ctx, "/reference", local)
+		got, err := os.ReadFile(local + "/calls")
+		ok(t, err)
+		if kept := string(got) == "result"; kept == c.force || kept != errors.Is(refusal, client.ErrConflict) {
+			t.Errorf("%+v: the sync ended with %v, and the file has %q", c, refusal, got)
+		}
+	}
+}
+
+func TestASyncLeavesUploadsAlone(t *testing.T) {
+	tree, ctx, local := servertest.Start(t, 1).Client(), t.Context(), t.TempDir()
+	running, ended := api.UploadPrefix+"0.7-0a", api.UploadPrefix+"0.5-0b"
+	parents := client.PutOptions{Parents: true}
+	_, err := tree.Begin().Put("/runs/a", nil, parents).Put("/runs/"+running+"/1", nil, parents).Commit(ctx)
+	ok(t, err)
+	syncer := mirror.Syncer{Client: tree, View: tree.View, Delete: true, Progress: new(mirror.Progress)}
+	syncer.Tell = func(action, path string) {
+		if path != local+"/a" {
+			t.Errorf("the sync would %s %s", action, path)
+		}
+	}
+	ok(t, os.Chmod(local, 0o700))
+	_, err = tree.Begin().Update("/runs", client.Metadata{Mode: new(uint32(0o700))}).Commit(ctx)
+	ok(t, err)
+	ok(t, syncer.Get(ctx, "/runs", local))
+	ok(t, os.Mkdir(filepath.Join(local, ended), 0o700))
+	ok(t, syncer.Put(ctx, local, "/runs"))
 }
 
 func TestASyncWithoutTheRightToDeleteOverwritesAFileThatGrew(t *testing.T) {
