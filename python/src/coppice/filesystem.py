@@ -209,7 +209,7 @@ class CoppiceFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
     def _listed_at(self, path: str) -> int:
         """Returns the version in which the program last saw the entry at a path that it has listed, or else 0."""
         version = self._looks.listed(path)
-        with suppress(ExpiredError):  # Nothing tells any more that the listing lacked it.
+        with suppress(ExpiredError, PermissionError, ValueError):  # Nothing tells that the listing lacked it.
             if version and not self.client.at(version).exists(path):
                 return 0
         return version and max(version, self._looks.known(path))
