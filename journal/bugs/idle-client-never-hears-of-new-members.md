@@ -10,4 +10,4 @@ So did Python's bridge at its first call, and `gc` or `fsck` when it started aga
 **Fix.** A server sends each session a frame within a second of a change. An idle client pings every 30 s, and so leaves a silent server while it knows others.
 The endpoint dials what its own client knows. The bridge connects at its start, and a job that can start again keeps an idle client.
 
-**Tests.** `TestAnIdleEndpointServesANewCallerThroughAServerThatHasComeSince`, `TestAnIdleClientLeavesASilentServer`.
+**Tests.** `TestASilentSessionIsToldOfANewServer`, `TestAnIdleEndpointServesANewCallerThroughAServerThatHasComeSince`, `TestAnIdleClientLeavesASilentServer`.
