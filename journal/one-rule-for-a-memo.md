@@ -30,7 +30,8 @@ A stopping member now leaves its record with all that serve with it, so any that
 
 A ballot that admits a node voids its memo even if no group follows. So a coordinator waits up to three roll calls for a node whose memo it can see to be good, and a node with a memo does not reclaim its record.
 
-After a change of members the old ones hear of no admission. So the quorum is of the newest members, has one of the newest group in it, and has promised no later change. That part is argued and simulated, and is not in the model.
+After a change of members the old ones hear of no admission. So the quorum is of the newest members and of any successors, as for a group, and has one of the newest group in it.
+At first a promise for a change voided every memo, which left a crash during the replacement of a dead member stuck. This part is argued and simulated, and is not in the model.
 
 A node of an earlier release notes nothing, so each of its ballots counts as admitting anybody, which is the old rule. Nothing in the bucket has changed.
 
@@ -57,7 +58,3 @@ That is the price: half of the deaths during another member's reboot used to nee
 | `-DMEMO -DRETIRE -DBALLOTS=2 -DSHORT` | 6.0 million |
 
 Five members and changes of members rest on the argument and on `TestSimulationWithMoves`, in which members go on elsewhere and come back to what they left.
-
-## Left
-
-A member that crashes during a change of members, between its promise and the new group, is not borne out until another has joined that group.

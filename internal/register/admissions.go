@@ -48,9 +48,7 @@ func lastAdmitted(a *pb.Admissions, address string) uint64 {
 
 // merged returns all that either of two notes says.
 func merged(a, b *pb.Admissions) *pb.Admissions {
-	sum := &pb.Admissions{
-		Members: map[uint32]uint64{}, Anybody: max(a.GetAnybody(), b.GetAnybody()), Change: max(a.GetChange(), b.GetChange()),
-	}
+	sum := &pb.Admissions{Members: map[uint32]uint64{}, Anybody: max(a.GetAnybody(), b.GetAnybody())}
 	maps.Copy(sum.GetMembers(), a.GetMembers())
 	for key, ballot := range b.GetMembers() {
 		sum.Members[key] = max(sum.GetMembers()[key], ballot)
@@ -68,34 +66,30 @@ func (n *Node) note(a *pb.Admissions) {
 	n.record = &pb.Record{Identity: r.GetIdentity(), Promised: r.GetPromised(), Tip: r.GetTip(), Admissions: merged(admissionsOf(r), a)}
 }
 
-// admissions returns those of a ballot that is put to the nodes on the roll. It changes the members if decided is set.
-func (r roll) admissions(ballot uint64, decided *pb.Tip) *pb.Admissions {
-	admitted := r.where(func(_ string, report *pb.Report) bool { return !report.GetProven() }).addresses()
-	if decided == nil {
-		return admitting(ballot, admitted...)
-	}
-	a := admitting(ballot, union(admitted, without(decided.GetState().GetSuccessors(), decided.GetMembers()...))...)
-	a.Change = ballot
-	return a
+// admissions returns those of a ballot that is put to the nodes on the roll.
+func (r roll) admissions(ballot uint64) *pb.Admissions {
+	return admitting(ballot, r.where(func(_ string, report *pb.Report) bool { return !report.GetProven() }).addresses()...)
 }
 
-// witnesses returns the nodes that have a log, and know of no admission of a member since its last group.
+// witnesses returns the nodes that know of no admission of a member since its last group, but not members with empty disks.
 // Its last promise is no measure: an incarnation elsewhere, with an empty disk, could have given that again.
 func (r roll) witnesses(address string) roll {
-	last, newest := r[address].GetRecord().GetTip(), r.newest()
+	last, members := r[address].GetRecord().GetTip(), r.newest().GetMembers()
 	return r.where(func(witness string, report *pb.Report) bool {
-		a := admissionsOf(report.GetRecord())
-		return report.GetRecord().GetTip() != nil && slices.Contains(newest.GetMembers(), witness) &&
-			lastAdmitted(a, address) <= last.GetBallot() && a.GetChange() <= newest.GetBallot()
+		wiped := report.GetRecord().GetTip() == nil && slices.Contains(members, witness)
+		return !wiped && lastAdmitted(admissionsOf(report.GetRecord()), address) <= last.GetBallot()
 	})
 }
 
-// bearsOut reports whether a member is one of a quorum of witnesses. One of them must have been in the newest group,
-// which has told it of the admissions under earlier members.
+// bearsOut reports whether a member's witnesses include a quorum of the newest members, and of their successors if they have any.
+// One must have been in the newest group, which has told it of the admissions under earlier members.
 func (r roll) bearsOut(address string) bool {
 	witnesses, newest := r.witnesses(address), r.newest()
-	return witnesses[address] != nil && len(witnesses) >= quorum(newest.GetMembers()) &&
-		witnesses.newest().GetBallot() == newest.GetBallot()
+	haveQuorum := func(members []string) bool {
+		return len(members)-len(without(members, witnesses.addresses()...)) >= quorum(members)
+	}
+	return witnesses[address] != nil && witnesses.newest().GetBallot() == newest.GetBallot() &&
+		haveQuorum(newest.GetMembers()) && (!frozen(newest.GetState()) || haveQuorum(newest.GetState().GetSuccessors()))
 }
 
 // awaitsRecall reports whether a node is about to be proven by its memo. A ballot that admitted it would void that.

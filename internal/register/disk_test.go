@@ -85,7 +85,7 @@ func TestTheLargestRecordFitsItsSlot(t *testing.T) {
 	}
 	state := &pb.State{Value: make([]byte, MaxValue), Swaps: most, Successors: members}
 	tip := &pb.Tip{Ballot: most, Term: most, Index: most, Members: members, State: state}
-	admissions := &pb.Admissions{Anybody: most / 2, Change: most}
+	admissions := &pb.Admissions{Anybody: most / 2}
 	for i := range 100 {
 		admissions = merged(admissions, admitting(most-uint64(i), strconv.Itoa(i)))
 	}

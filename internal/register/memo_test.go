@@ -306,3 +306,62 @@ func TestTwoMembersServeAfterAPowerCutOfOne(t *testing.T) {
 		s.wantServing("a", "b")
 	})
 }
+
+func TestACrashDuringTheReplacementOfADeadMember(t *testing.T) {
+	play(t, 3, func(s *scenario) {
+		s.Crash("c")
+		s.Boot("d")
+		struck := make(chan struct{})
+		strike := sync.OnceFunc(func() {
+			s.Kill("a", "b")
+			close(struck)
+		})
+		s.Intercept(func(c registertest.Call) {
+			if path.Base(c.Method) == "Install" {
+				strike()
+				<-s.t.Context().Done()
+			}
+		})
+		a := s.Node("a")
+		go func() { _ = a.Add(s.t.Context(), "d") }()
+		<-struck
+		s.Intercept(nil)
+		s.Boot("a")
+		s.Boot("b")
+		s.pass(5 * time.Second)
+		s.wantServing("a", "b", "d")
+	})
+}
+
+// b has gone on elsewhere under other members, of which a knows only that they were to come.
+func TestAnOldMemberCannotBearAMemoOutAlone(t *testing.T) {
+	play(t, 3, func(s *scenario) {
+		s.write("a")
+		s.pass(time.Second)
+		s.Separate("a", "b", "c", "d", "e")
+		s.wantServing("b", "c")
+		s.Boot("d")
+		s.Intercept(func(c registertest.Call) {
+			if path.Base(c.Method) == "Install" && c.To == "b" {
+				<-s.t.Context().Done()
+			}
+		})
+		b := s.Node("b")
+		go func() { _ = b.Add(s.t.Context(), "d") }()
+		s.pass(time.Second)
+		s.Kill("b")
+		disk, memo := s.Disk("b").Image(), s.Disk("b").Memo()
+		s.Disk("b").SetMemo(nil)
+		s.Intercept(nil)
+		s.Boot("b")
+		s.pass(10 * time.Second)
+		s.wantServing("b", "c", "d")
+
+		s.Kill("b", "c", "d")
+		s.Disk("b").Restore(disk)
+		s.Disk("b").SetMemo(memo)
+		s.Heal()
+		s.Boot("b")
+		s.wantWaiting("waiting for c", "a", "b")
+	})
+}

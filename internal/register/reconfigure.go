@@ -113,8 +113,8 @@ func (n *Node) reconfigure(ctx context.Context, r roll) error {
 	n.update(func() { n.forming = true })
 	defer n.update(func() { n.forming = false })
 	ballot := &pb.Ballot{Identity: r[n.address].GetRecord().GetIdentity(), Number: r.nextBallot(), Coordinator: n.address}
+	ballot.Admissions = r.admissions(ballot.GetNumber())
 	decided := n.decided()
-	ballot.Admissions = r.admissions(ballot.GetNumber(), decided)
 	before, _ := n.Watch()
 
 	awaitsDisks := func(promised roll) bool {

@@ -505,9 +505,7 @@ type Admissions struct {
 	// By a checksum of the member's address.
 	Members map[uint32]uint64 `protobuf:"bytes,1,rep,name=members,proto3" json:"members,omitempty" protobuf_key:"fixed32,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// This one counts for every member.
-	Anybody uint64 `protobuf:"varint,2,opt,name=anybody,proto3" json:"anybody,omitempty"`
-	// This one may have formed a group of other members than before, whose admissions the old ones do not hear of.
-	Change        uint64 `protobuf:"varint,3,opt,name=change,proto3" json:"change,omitempty"`
+	Anybody       uint64 `protobuf:"varint,2,opt,name=anybody,proto3" json:"anybody,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -552,13 +550,6 @@ func (x *Admissions) GetMembers() map[uint32]uint64 {
 func (x *Admissions) GetAnybody() uint64 {
 	if x != nil {
 		return x.Anybody
-	}
-	return 0
-}
-
-func (x *Admissions) GetChange() uint64 {
-	if x != nil {
-		return x.Change
 	}
 	return 0
 }
@@ -1635,12 +1626,11 @@ const file_internal_register_registerpb_register_proto_rawDesc = "" +
 	"\x03tip\x18\x03 \x01(\v2\x15.coppice.register.TipR\x03tip\x12<\n" +
 	"\n" +
 	"admissions\x18\x04 \x01(\v2\x1c.coppice.register.AdmissionsR\n" +
-	"admissions\"\xbf\x01\n" +
+	"admissions\"\xa7\x01\n" +
 	"\n" +
 	"Admissions\x12C\n" +
 	"\amembers\x18\x01 \x03(\v2).coppice.register.Admissions.MembersEntryR\amembers\x12\x18\n" +
-	"\aanybody\x18\x02 \x01(\x04R\aanybody\x12\x16\n" +
-	"\x06change\x18\x03 \x01(\x04R\x06change\x1a:\n" +
+	"\aanybody\x18\x02 \x01(\x04R\aanybody\x1a:\n" +
 	"\fMembersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\aR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x83\x01\n" +
