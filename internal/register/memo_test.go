@@ -332,36 +332,3 @@ func TestACrashDuringTheReplacementOfADeadMember(t *testing.T) {
 		s.wantServing("a", "b", "d")
 	})
 }
-
-// b has gone on elsewhere under other members, of which a knows only that they were to come.
-func TestAnOldMemberCannotBearAMemoOutAlone(t *testing.T) {
-	play(t, 3, func(s *scenario) {
-		s.write("a")
-		s.pass(time.Second)
-		s.Separate("a", "b", "c", "d", "e")
-		s.wantServing("b", "c")
-		s.Boot("d")
-		s.Intercept(func(c registertest.Call) {
-			if path.Base(c.Method) == "Install" && c.To == "b" {
-				<-s.t.Context().Done()
-			}
-		})
-		b := s.Node("b")
-		go func() { _ = b.Add(s.t.Context(), "d") }()
-		s.pass(time.Second)
-		s.Kill("b")
-		disk, memo := s.Disk("b").Image(), s.Disk("b").Memo()
-		s.Disk("b").SetMemo(nil)
-		s.Intercept(nil)
-		s.Boot("b")
-		s.pass(10 * time.Second)
-		s.wantServing("b", "c", "d")
-
-		s.Kill("b", "c", "d")
-		s.Disk("b").Restore(disk)
-		s.Disk("b").SetMemo(memo)
-		s.Heal()
-		s.Boot("b")
-		s.wantWaiting("waiting for c", "a", "b")
-	})
-}

@@ -9,4 +9,4 @@ and when a crashed member came back to others that had regrouped without it.
 
 **Fix.** It is void only if the member has been admitted without it since: see [the decision](../one-rule-for-a-memo.md), which also shows why a power cut still needs an operator.
 
-**Tests.** `TestTwoMembersWithTheirMemosServe`, `TestACrashDuringTheReplacementOfADeadMember`. For safety, `TestAnOldMemberCannotBearAMemoOutAlone`, `TestNoMemoLetsAnOldDiskVote`, `TestAHolderRemembersThatItHasGivenARecordOut`, `TestSimulationWithMoves` and the model.
+**Tests.** `TestTwoMembersWithTheirMemosServe`, `TestACrashDuringTheReplacementOfADeadMember`. For safety, `TestWhoseWordBearsAMemoOut`, `TestNoMemoLetsAnOldDiskVote`, `TestAHolderRemembersThatItHasGivenARecordOut`, `TestSimulationWithMoves` and the model.
