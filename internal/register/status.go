@@ -39,7 +39,7 @@ func (n *Node) Status(ctx context.Context) Status {
 	if tip := r.newest(); tip != nil && !slices.Contains(involved(tip), n.address) {
 		standing := " is not a member, and waits to be added; "
 		if r[n.address].GetRecord().GetTip() != nil {
-			standing = " has been removed, and can be stopped; "
+			standing = " is not a member any more, and can be stopped; "
 		}
 		s.Waiting = strings.TrimSuffix(n.address+standing+s.Waiting, "; ")
 	}

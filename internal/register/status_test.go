@@ -81,7 +81,7 @@ func TestARemovedMemberDoesNotWaitToBeAdded(t *testing.T) {
 		check(s.t, s.Node("a").Remove(s.t.Context(), "d", false))
 		s.Boot("e")
 		s.wantWhole("a", "b", "c")
-		for address, want := range map[string]string{"d": "has been removed", "e": "waits to be added"} {
+		for address, want := range map[string]string{"d": "can be stopped", "e": "waits to be added"} {
 			if status := s.Node(address).Status(s.t.Context()); !strings.Contains(status.Waiting, want) {
 				s.t.Errorf("%s says %q", address, status.Waiting)
 			}

@@ -4,6 +4,6 @@
 
 **Cause.** The command's own server was the one removed, and gave the account that any server outside the members gave.
 
-**Fix.** One that has a log says that it has been removed, and can be stopped.
+**Fix.** One that has a log says that it is not a member any more, and can be stopped.
 
 **Test.** `TestARemovedMemberDoesNotWaitToBeAdded`.
