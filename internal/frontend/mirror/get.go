@@ -12,6 +12,7 @@ import (
 	"path"
 	"path/filepath"
 	"strings"
+	"syscall"
 
 	"golang.org/x/sync/errgroup"
 
@@ -235,12 +236,15 @@ func MakeDirectory(local string, like client.Info) error { return makeTop(local,
 
 // makeTop makes the directory that a copy goes into, unless it exists.
 func makeTop(local string, top client.Info) error {
-	_, err := os.Stat(local)
+	existing, err := os.Stat(local)
+	if err == nil {
+		markTop(local, existing, top)
+	}
 	if !errors.Is(err, fs.ErrNotExist) || local == "" {
 		return err
 	}
 	mode := uint32(top.FileMode().Perm())
-	if !localmode.GroupMatters(mode) {
+	if !localmode.GroupMatters(mode) && top.Mode&(syscall.S_ISGID|syscall.S_ISVTX) == 0 {
 		return os.MkdirAll(local, fs.FileMode(mode|0o700))
 	}
 	dir, name := split(strings.TrimRight(local, "/"))
