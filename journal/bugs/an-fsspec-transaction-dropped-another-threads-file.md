@@ -6,6 +6,6 @@
 
 **Cause.** In fsspec a transaction belongs to the object. The threads of pyarrow, zarr and dask must join it, and they make the same calls as an unrelated thread.
 
-**Fix.** This is only a part of one. A transaction that fails now warns, and names what other threads had given it; the guide states the rule. To save those files would break the transaction for every pool, and to refuse them would break pyarrow. A thread's age does not tell the two apart, since pools outlive transactions.
+**Fix.** None is known, so the bug is open. A transaction that fails now warns, and names what other threads had given it; the guide states the rule. To save those files would break the transaction for every pool, and to refuse them would break pyarrow. A thread's age does not tell the two apart, since pools outlive transactions.
 
-**Test.** `test_a_failed_transaction_names_what_other_threads_gave_it`.
+**Test.** `test_a_failed_transaction_names_what_other_threads_gave_it`. The scenario `an-fsspec-transaction-takes-another-threads-file` is marked as expected to fail.
