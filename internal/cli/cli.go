@@ -34,7 +34,6 @@ func commands() []*cobra.Command {
 	)
 	for _, cmd := range all {
 		refuseVoidFlags(cmd)
-		refuseRepeats(cmd)
 	}
 	return all
 }
@@ -96,9 +95,8 @@ Clients read COPPICE_SERVER (addresses, comma-separated), COPPICE_TOKEN, and
 for TLS COPPICE_CA (the path of the cluster's ca.pem). In place of the token,
 COPPICE_TOKEN_FILE may name a file, which is read again when its token ends.
 
-To get a flag's default, leave the flag out: an empty value is refused. So are
-two values for a flag that takes one, but for serve and mount the last counts.
-With --json, a path or name that is not UTF-8 also comes as a field NAME_base64.
+To get a flag's default, leave the flag out: an empty value is refused. With
+--json, a path or name that is not UTF-8 also comes as a field NAME_base64.
 
 Exit codes: 0 done, 1 other, 2 usage or invalid name, 3 not found, 4 exists,
 5 precondition failed, 6 cycle, 7 unavailable (it did not happen), 8 outcome

@@ -43,6 +43,7 @@ A change is dated a moment before it can be seen, so to meet each one exactly on
 	flags.Var((*momentValue)(&o.Newer), "newer", "only what has changed since then")
 	flags.Var((*momentValue)(&o.Older), "older", "only what has not changed since then")
 	flags.BoolVar(&o.Unfinished, "unfinished", false, "only files that are being written, or whose writer died")
+	refuseRepeats(cmd, "name", "type", "larger", "smaller", "newer", "older")
 	depth := depthFlag(cmd)
 	long := flags.BoolP("long", "l", false, "show mode, size, mtime and owner too")
 	withHuman(cmd, humanRows)

@@ -82,21 +82,12 @@ func refuseVoidFlags(cmd *cobra.Command) {
 	}
 }
 
-// refuseRepeats makes a command, and those beneath it, refuse a second value for a flag that would drop the first.
-// The flags of serve and mount are settings, of which a later one overrides a default from a unit file or fstab.
-func refuseRepeats(cmd *cobra.Command) {
-	if cmd.Name() == "serve" || cmd.Name() == "mount" {
-		return
-	}
-	cmd.LocalFlags().VisitAll(func(flag *pflag.Flag) {
-		_, isList := flag.Value.(pflag.SliceValue)
-		_, isGrants := flag.Value.(*grantsValue)
-		if !isList && !isGrants && flag.Value.Type() != "bool" {
-			flag.Value = &single{Value: flag.Value}
-		}
-	})
-	for _, sub := range cmd.Commands() {
-		refuseRepeats(sub)
+// refuseRepeats refuses a second value for each of the named flags. It is for conditions, which must all hold.
+// For a setting, a later flag overrides an earlier one, as wrappers and aliases expect.
+func refuseRepeats(cmd *cobra.Command, names ...string) {
+	for _, name := range names {
+		flag := cmd.Flags().Lookup(name)
+		flag.Value = &single{Value: flag.Value}
 	}
 }
 

@@ -1,4 +1,4 @@
-# A repeated flag dropped its first value
+# `find` dropped a repeated condition
 
 **Found by** an independent test of the clients.
 
@@ -6,6 +6,6 @@
 
 **Cause.** A flag of one value keeps the last that it is given.
 
-**Fix.** A second, different value is a mistake of usage, for every command that works on a tree. `serve` and `mount` keep the last, since their flags override those of a unit file or fstab.
+**Fix.** A second, different value for a condition of `find` is a mistake of usage. A first try refused that for nearly every flag, which would have broken wrappers and aliases that override a setting.
 
 **Test.** `find.txt`.
