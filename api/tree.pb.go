@@ -1942,6 +1942,9 @@ type Event struct {
 	Kind          Kind                   `protobuf:"varint,7,opt,name=kind,enum=coppice.Kind" json:"kind,omitempty"` // of a put
 	Intact        uint64                 `protobuf:"varint,8,opt,name=intact" json:"intact,omitempty"`               // A patch changed nothing before this offset.
 	Origin        *Origin                `protobuf:"bytes,13,opt,name=origin" json:"origin,omitempty"`
+	Index         uint32                 `protobuf:"varint,14,opt,name=index" json:"index,omitempty"`      // of the change in its version. The two make the id of the item that it puts in the trash, if any.
+	Trashed       bool                   `protobuf:"varint,15,opt,name=trashed" json:"trashed,omitempty"`  // Files that were at or beneath the path have gone to the trash.
+	Restored      string                 `protobuf:"bytes,16,opt,name=restored" json:"restored,omitempty"` // of a put: the id of the item that has left the trash for the path
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2037,6 +2040,27 @@ func (x *Event) GetOrigin() *Origin {
 		return x.Origin
 	}
 	return nil
+}
+
+func (x *Event) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Event) GetTrashed() bool {
+	if x != nil {
+		return x.Trashed
+	}
+	return false
+}
+
+func (x *Event) GetRestored() string {
+	if x != nil {
+		return x.Restored
+	}
+	return ""
 }
 
 type ListVersionsRequest struct {
@@ -2164,9 +2188,10 @@ type ListTrashRequest struct {
 	Path          string                 `protobuf:"bytes,1,opt,name=path" json:"path,omitempty"`   // only what was at or beneath this path; empty for all
 	After         string                 `protobuf:"bytes,2,opt,name=after" json:"after,omitempty"` // the id of an item to resume after, which need not exist
 	NewestFirst   bool                   `protobuf:"varint,3,opt,name=newest_first,json=newestFirst" json:"newest_first,omitempty"`
-	SinceMs       int64                  `protobuf:"varint,4,opt,name=since_ms,json=sinceMs" json:"since_ms,omitempty"` // only what was removed at or after this time
-	Id            string                 `protobuf:"bytes,5,opt,name=id" json:"id,omitempty"`                           // only this item, if set
-	Holders       bool                   `protobuf:"varint,6,opt,name=holders" json:"holders,omitempty"`                // also each directory above the path that took it to the trash
+	SinceMs       int64                  `protobuf:"varint,4,opt,name=since_ms,json=sinceMs" json:"since_ms,omitempty"`          // only what was removed at or after this time
+	Id            string                 `protobuf:"bytes,5,opt,name=id" json:"id,omitempty"`                                    // only this item, if set
+	Holders       bool                   `protobuf:"varint,6,opt,name=holders" json:"holders,omitempty"`                         // also each directory above the path that took it to the trash
+	OnlyExpiry    bool                   `protobuf:"varint,7,opt,name=only_expiry,json=onlyExpiry" json:"only_expiry,omitempty"` // No item is listed. If any has ever expired, there is one answer, with only expired_ms.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2243,6 +2268,13 @@ func (x *ListTrashRequest) GetHolders() bool {
 	return false
 }
 
+func (x *ListTrashRequest) GetOnlyExpiry() bool {
+	if x != nil {
+		return x.OnlyExpiry
+	}
+	return false
+}
+
 // TrashItem is one item or, if it has no path, only a sign of how far a listing has looked: it can resume after that id.
 type TrashItem struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -2258,6 +2290,7 @@ type TrashItem struct {
 	HiddenPath    string  `protobuf:"bytes,8,opt,name=hidden_path,json=hiddenPath" json:"hidden_path,omitempty"`
 	Held          *Entry  `protobuf:"bytes,20,opt,name=held" json:"held,omitempty"` // Of a holder: the entry in it that was at the listing's path.
 	Origin        *Origin `protobuf:"bytes,13,opt,name=origin" json:"origin,omitempty"`
+	ExpiredMs     int64   `protobuf:"varint,21,opt,name=expired_ms,json=expiredMs" json:"expired_ms,omitempty"` // Nothing that was removed after this time has expired.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2360,6 +2393,13 @@ func (x *TrashItem) GetOrigin() *Origin {
 		return x.Origin
 	}
 	return nil
+}
+
+func (x *TrashItem) GetExpiredMs() int64 {
+	if x != nil {
+		return x.ExpiredMs
+	}
+	return 0
 }
 
 type SignUploadRequest struct {
@@ -2665,7 +2705,7 @@ const file_api_tree_proto_rawDesc = "" +
 	"from_start\x18\x04 \x01(\bR\tfromStartJ\x04\b\x03\x10\x04\"V\n" +
 	"\x06Events\x12&\n" +
 	"\x06events\x18\x01 \x03(\v2\x0e.coppice.EventR\x06events\x12\x18\n" +
-	"\athrough\x18\x02 \x01(\x04R\athroughJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\xdf\x02\n" +
+	"\athrough\x18\x02 \x01(\x04R\athroughJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\xab\x03\n" +
 	"\x05Event\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x10\n" +
@@ -2675,7 +2715,10 @@ const file_api_tree_proto_rawDesc = "" +
 	"\x04from\x18\x06 \x01(\tR\x04from\x12!\n" +
 	"\x04kind\x18\a \x01(\x0e2\r.coppice.KindR\x04kind\x12\x16\n" +
 	"\x06intact\x18\b \x01(\x04R\x06intact\x12'\n" +
-	"\x06origin\x18\r \x01(\v2\x0f.coppice.OriginR\x06origin\"\\\n" +
+	"\x06origin\x18\r \x01(\v2\x0f.coppice.OriginR\x06origin\x12\x14\n" +
+	"\x05index\x18\x0e \x01(\rR\x05index\x12\x18\n" +
+	"\atrashed\x18\x0f \x01(\bR\atrashed\x12\x1a\n" +
+	"\brestored\x18\x10 \x01(\tR\brestored\"\\\n" +
 	"\x04Type\x12\x14\n" +
 	"\x10TYPE_UNSPECIFIED\x10\x00\x12\a\n" +
 	"\x03PUT\x10\x01\x12\n" +
@@ -2693,14 +2736,16 @@ const file_api_tree_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x17\n" +
 	"\atime_ms\x18\x03 \x01(\x03R\x06timeMs\x12\x10\n" +
 	"\x03who\x18\x04 \x01(\tR\x03who\x12\x12\n" +
-	"\x04path\x18\x05 \x01(\tR\x04path\"\xa4\x01\n" +
+	"\x04path\x18\x05 \x01(\tR\x04path\"\xc5\x01\n" +
 	"\x10ListTrashRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12!\n" +
 	"\fnewest_first\x18\x03 \x01(\bR\vnewestFirst\x12\x19\n" +
 	"\bsince_ms\x18\x04 \x01(\x03R\asinceMs\x12\x0e\n" +
 	"\x02id\x18\x05 \x01(\tR\x02id\x12\x18\n" +
-	"\aholders\x18\x06 \x01(\bR\aholders\"\xa4\x02\n" +
+	"\aholders\x18\x06 \x01(\bR\aholders\x12\x1f\n" +
+	"\vonly_expiry\x18\a \x01(\bR\n" +
+	"onlyExpiry\"\xc3\x02\n" +
 	"\tTrashItem\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x18\n" +
@@ -2712,7 +2757,9 @@ const file_api_tree_proto_rawDesc = "" +
 	"\vhidden_path\x18\b \x01(\tR\n" +
 	"hiddenPath\x12\"\n" +
 	"\x04held\x18\x14 \x01(\v2\x0e.coppice.EntryR\x04held\x12'\n" +
-	"\x06origin\x18\r \x01(\v2\x0f.coppice.OriginR\x06origin\"\xdf\x01\n" +
+	"\x06origin\x18\r \x01(\v2\x0f.coppice.OriginR\x06origin\x12\x1d\n" +
+	"\n" +
+	"expired_ms\x18\x15 \x01(\x03R\texpiredMs\"\xdf\x01\n" +
 	"\x11SignUploadRequest\x12/\n" +
 	"\vwrite_lease\x18\x01 \x01(\v2\x0e.coppice.LeaseR\n" +
 	"writeLease\x12&\n" +

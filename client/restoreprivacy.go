@@ -99,7 +99,12 @@ func (r *restorer) forerunner(ctx context.Context, dir string, by arrival, item 
 
 // inTrash is trashedAfter, as far as the token may see.
 func (r *restorer) inTrash(ctx context.Context, dir string, item *TrashItem) (*Entry, error) {
-	was, err := r.trashed.get(dir, func() (*Entry, error) { return r.client.trashedAfter(ctx, dir, item) })
+	was, err := r.trashed.get(dir, func() (*Entry, error) {
+		if api.Within(dir, r.from) {
+			return r.trashedWithin(ctx, dir, item)
+		}
+		return r.client.trashedAfter(ctx, dir, item)
+	})
 	return was, unlessUnknowable(err)
 }
 

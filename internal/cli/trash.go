@@ -94,6 +94,8 @@ come back that were at or beneath PATH in that version, to the places that they 
 still be in the history; after that, use --since. Without either, the last removal is undone: the newest item,
 and those that the same token, user and machine removed before it with no pause of a minute or more.
 If older items stay, or some that others removed meanwhile, the command says how many, and how to get them.
+Items expire one by one. The command says if the start of a removal may have expired. With --from it names
+what is no longer in the trash, and exits with 11. What a failed task had staged does not come back.
 
 Of several items from one path, the newest comes back, and a directory that was removed whole comes back
 as it was then. Each item that so stays in the trash is named. With --since, the exit code is then 4.
@@ -115,7 +117,7 @@ unless that has unfinished files.`,
 			to += "/" // It says that the item is a directory.
 		}
 		if strings.HasPrefix(what, "/") || !itemID.MatchString(what) && relativeInMount(what) {
-			version, err := in.number(*from)
+			version, err := in.numberOrNewest(*from)
 			if err != nil {
 				return err
 			}
@@ -129,7 +131,7 @@ unless that has unfinished files.`,
 			return usagef("--since and --from go with a PATH, not an ID")
 		}
 		done, err := in.client.RestoreItem(in.ctx, what, to)
-		in.warnOfShut(done)
+		in.warnOfRestore(done)
 		err = hintIfNoID(what, hint(err, client.ErrExists, restoreElsewhere))
 		return in.wrote(object{"id": what, "restored": 1}, done.Version, err)
 	}, otherWord, treePath)
@@ -148,7 +150,11 @@ func hintIfNoID(word string, refusal error) error {
 
 const restoreElsewhere = "give a NEW-PATH to restore it somewhere else"
 
-func (in *invocation) warnOfShut(done client.Restored) {
+// warnOfRestore tells how the outcome of a restore differs from what was removed.
+func (in *invocation) warnOfRestore(done client.Restored) {
+	for _, omission := range done.Omissions() {
+		in.warn("%s", omission)
+	}
 	for _, item := range done.Shut {
 		in.warn("%s had mode %o, and is now open only to its owner: its former directory may have been private", item.Path, item.Entry.GetMode())
 	}
@@ -156,18 +162,12 @@ func (in *invocation) warnOfShut(done client.Restored) {
 
 func (in *invocation) restorePath(path string, o client.RestoreOptions) error {
 	done, err := in.client.RestorePath(in.ctx, path, o)
-	for _, item := range done.Left {
-		in.warn("item %s, from %s, stays in the trash", item.Id, item.Path)
+	in.warnOfRestore(done)
+	if len(done.Gone) > 0 && errors.Is(err, client.ErrExpired) {
+		return hintedError{err, fmt.Sprintf("'coppice restore --from %d' brings each back from the history", o.From)}
 	}
-	in.warnOfShut(done)
 	if err != nil && done.Items > 0 && !errors.Is(err, client.ErrExists) {
 		return fmt.Errorf("after %d items came back (--since finds the rest): %w", done.Items, afterCopies(err, true))
-	}
-	if done.Older.Items > 0 {
-		in.warn("%v: --from %d or --since brings them back", done.Older, done.Older.Version)
-	}
-	if done.Others > 0 {
-		in.warn("%d items that others removed from there meanwhile stay in the trash: --since brings them back", done.Others)
 	}
 	if o.From != 0 {
 		err = hint(err, client.ErrExpired, "--since brings back all that was removed, to the places from which it went")

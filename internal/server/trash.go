@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/core/trash"
 	"github.com/coppicefs/coppice/internal/engine/access"
 	"github.com/coppicefs/coppice/internal/engine/leases"
@@ -35,6 +36,9 @@ func (s *Server) ListTrash(req *api.ListTrashRequest, stream api.Tree_ListTrashS
 		return err
 	}
 	ctx := stream.Context()
+	if req.GetOnlyExpiry() {
+		return t.sendExpiry(ctx, stream)
+	}
 	state, err := t.replica.Latest(ctx)
 	if err == nil && want.To == trash.Newest { // The finish of a removed file adds an item, after its close has returned.
 		state, err = t.askHolders(ctx, state, (*leases.Search).Everybody)
@@ -84,6 +88,27 @@ func (s *Server) ListTrash(req *api.ListTrashRequest, stream api.Tree_ListTrashS
 		}
 	}
 	return nil
+}
+
+// sendExpiry tells the time after which no item has expired. The floor alone would not do: it has the time of the oldest
+// item that is left, which on a quiet tree may have been removed a moment ago.
+func (t *core) sendExpiry(ctx context.Context, stream api.Tree_ListTrashServer) error {
+	state, err := t.replica.Latest(ctx)
+	if err != nil || state.Trash.Floor.Earlier.Items == 0 {
+		return err
+	}
+	rows := t.log.Catalog(ctx, state)
+	kept, err := rows.Retention()
+	if err != nil {
+		return err
+	}
+	noted, err := catalog.Settings.Get(rows, catalog.TrashExpiredKey)
+	if err != nil {
+		return err
+	}
+	// Earlier releases did not note their expiries. But only the note is right if the trash has been lengthened since.
+	due := max(int64(noted.Value.GetValue()), state.TimeMs-cmp.Or(kept.TrashMs, usualRetention().TrashMs))
+	return stream.Send(&api.TrashItem{ExpiredMs: min(due, state.Trash.Floor.TimeMs)})
 }
 
 // sendIfHolder sends an item from above a path if it took that path with it. A token that may not read the path must

@@ -496,6 +496,16 @@ def test_undelete_tells_of_what_stays_in_the_trash(tree: coppice.Client, top: st
     assert tree.listdir(f"{top}/run") == ["stub"]
 
 
+def test_undelete_tells_of_the_rest_of_a_directory(tree: coppice.Client, top: str) -> None:
+    tree.write_text(f"{top}/run/results", "results")
+    with tree.transaction() as removal:
+        removal.remove(f"{top}/run/results")
+        removal.remove(f"{top}/run")
+    *_, directory = tree.trash(f"{top}/run")
+    with pytest.warns(RuntimeWarning, match="1 other .* earlier"):
+        tree.undelete(directory)
+
+
 @pytest.mark.skipif(sys.platform != "linux", reason="only Linux has POSIX ACLs")
 def test_an_upload_warns_of_the_acls_that_it_drops(tree: coppice.Client, top: str, tmp_path: Path) -> None:
     source, anybody = tmp_path / "guarded", 0xFFFFFFFF

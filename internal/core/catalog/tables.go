@@ -59,6 +59,9 @@ const (
 	TrashKey   = "trash"
 )
 
+// TrashExpiredKey is the setting for the time, in milliseconds, up to which the last expiry has ended the items of the trash.
+const TrashExpiredKey = "trash-expired"
+
 // The rows of Backups: the leases that hold collection off, and those of followers, which only delay its deletes.
 const (
 	SingleBackups   = ""

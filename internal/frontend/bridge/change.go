@@ -7,6 +7,7 @@ import (
 	"crypto/rand"
 	"io"
 	"path"
+	"strings"
 	"sync"
 
 	"github.com/coppicefs/coppice/api"
@@ -87,13 +88,19 @@ func (c *call) nameVersion() (any, error) {
 
 func (c *call) restore() (any, error) { return c.client.Restore(c.ctx, c.view(), c.path(), c.guard()) }
 
-func (c *call) undelete() (any, error) {
+// maxOmissions bounds the sentences in the answer to an undelete.
+const maxOmissions = 10
+
+func (c *call) undelete() (_ any, err error) {
+	var restored client.Restored
 	if c.Name != "" {
-		restored, err := c.client.RestoreItem(c.ctx, string(c.Name), string(c.To))
-		return []any{restored.Version, 0, len(restored.Shut)}, err
+		restored, err = c.client.RestoreItem(c.ctx, string(c.Name), string(c.To))
+	} else {
+		restored, err = c.client.RestorePath(c.ctx, c.path(), client.RestoreOptions{To: string(c.To)})
 	}
-	restored, err := c.client.RestorePath(c.ctx, c.path(), client.RestoreOptions{To: string(c.To)})
-	return []any{restored.Version, len(restored.Left) + restored.Older.Items, len(restored.Shut)}, err
+	omissions := restored.Omissions()
+	omitted := strings.Join(omissions[:min(len(omissions), maxOmissions)], "; ")
+	return []any{restored.Version, len(restored.Left) + restored.Older.Items + restored.Others, len(restored.Shut), omitted}, err
 }
 
 // transaction gathers changes from any number of channels.
