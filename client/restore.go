@@ -150,6 +150,7 @@ type restorer struct {
 
 	// This has the ids of the directories in the trash from at, beneath or above from, by their paths.
 	directories memo[map[string][]string]
+	restores    memo[map[string]bool] // For a version, this has the paths to which it has restored items.
 
 	misplaced error // It tells of a stray whose place is taken.
 

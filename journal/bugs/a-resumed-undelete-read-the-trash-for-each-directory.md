@@ -7,6 +7,8 @@
 **Cause.** Each directory was newer than its items, so the check of privacy searched the later trash for its forerunner.
 
 **Fix.** The trash's directories are listed once. Only an item that was at or above a directory is then looked into, by its id.
+That alone left 82 s of processor for the rest of the run, since each directory was also looked up in the version that had brought it back.
+Now the events of each such version are read once.
 
 **Test.** `TestAResumedRestoreDoesNotReadTheTrashForEachDirectory`.
 
