@@ -121,6 +121,7 @@ func TestARestoreToAVersionFollowsTransactionsAndUndeletes(t *testing.T) {
 		"out/calls; +out/calls; out/calls; +out/calls; out/calls",
 		"d; +d; d/e/x, d/e, d/x, d",
 		"d; +d; d",
+		"tmp/x, tmp; +tmp; +tmp/x; tmp",
 		"d/x; +d/x tmp/y; tmp",
 		"d/x; +d/x; d/x d/y; d",
 		"d/x d/y; d; +d tmp/d; tmp/d/e/x; tmp",

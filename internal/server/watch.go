@@ -9,6 +9,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/retry"
+	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/engine/access"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
@@ -184,13 +185,25 @@ func restoredItems(c *commitlog.Commit) (map[int]string, error) {
 		taken[removal.ID.String()] = true
 	}
 	copies, err := c.Copies()
+	if err != nil {
+		return nil, err
+	}
 	ids := map[int]string{}
 	for _, made := range copies {
 		if id := made.Value.GetTrashId(); taken[id] && c.Changes[made.Index].Type == namespace.Put {
 			ids[made.Index] = id
 		}
 	}
-	return ids, err
+	for _, change := range c.Rows { // A tiny file is not among the copies.
+		row, err := catalog.Restores.SetBy(change)
+		if err != nil {
+			return nil, err
+		}
+		if id := row.Value.GetTrashId(); id != "" {
+			ids[int(row.Value.GetChangeIndex())] = id
+		}
+	}
+	return ids, nil
 }
 
 // concerning yields the index of the change and the path of each event that a commit has for a watcher.

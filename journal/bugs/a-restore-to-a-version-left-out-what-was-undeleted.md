@@ -7,6 +7,7 @@
 **Cause.** A restore is a put and a new birth, so the item counted as made after the version.
 
 **Fix.** The event of a restore names its item, and the trace follows that as a move from where the item went. The puts of files are traced too, since a restored file no longer knows its first birth.
+A server takes the item from the commit's rows: those of `Externals`, and for a tiny file, which has none there, that of `Restores`.
 
 **Test.** `TestARestoreToAVersionFollowsTransactionsAndUndeletes`.
 

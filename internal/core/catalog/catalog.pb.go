@@ -577,12 +577,15 @@ func (x *Home) GetEarlier() *Restore {
 
 // Restore says where an item of the trash has gone.
 type Restore struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint64                 `protobuf:"varint,1,opt,name=version" json:"version,omitempty"` // of the restore
-	Path          string                 `protobuf:"bytes,2,opt,name=path" json:"path,omitempty"`
-	Id            []byte                 `protobuf:"bytes,3,opt,name=id" json:"id,omitempty"`              // that it got there
-	Born          uint64                 `protobuf:"varint,4,opt,name=born" json:"born,omitempty"`         // of the item's entry
-	Replaced      bool                   `protobuf:"varint,5,opt,name=replaced" json:"replaced,omitempty"` // as in the item
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Version  uint64                 `protobuf:"varint,1,opt,name=version" json:"version,omitempty"` // of the restore
+	Path     string                 `protobuf:"bytes,2,opt,name=path" json:"path,omitempty"`
+	Id       []byte                 `protobuf:"bytes,3,opt,name=id" json:"id,omitempty"`              // that it got there
+	Born     uint64                 `protobuf:"varint,4,opt,name=born" json:"born,omitempty"`         // of the item's entry
+	Replaced bool                   `protobuf:"varint,5,opt,name=replaced" json:"replaced,omitempty"` // as in the item
+	// These are the item, and the index of the change that has restored it. Earlier releases set neither.
+	TrashId       string `protobuf:"bytes,6,opt,name=trash_id,json=trashId" json:"trash_id,omitempty"`
+	ChangeIndex   uint32 `protobuf:"varint,7,opt,name=change_index,json=changeIndex" json:"change_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -650,6 +653,20 @@ func (x *Restore) GetReplaced() bool {
 		return x.Replaced
 	}
 	return false
+}
+
+func (x *Restore) GetTrashId() string {
+	if x != nil {
+		return x.TrashId
+	}
+	return ""
+}
+
+func (x *Restore) GetChangeIndex() uint32 {
+	if x != nil {
+		return x.ChangeIndex
+	}
+	return 0
 }
 
 type Pack struct {
@@ -1763,13 +1780,15 @@ const file_internal_core_catalog_catalog_proto_rawDesc = "" +
 	"\x02id\x18\x05 \x01(\fR\x02id\x12\x17\n" +
 	"\aleft_in\x18\x06 \x01(\x04R\x06leftIn\x12\x17\n" +
 	"\aleft_at\x18\a \x01(\tR\x06leftAt\x122\n" +
-	"\aearlier\x18\b \x01(\v2\x18.coppice.catalog.RestoreR\aearlier\"w\n" +
+	"\aearlier\x18\b \x01(\v2\x18.coppice.catalog.RestoreR\aearlier\"\xb5\x01\n" +
 	"\aRestore\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x0e\n" +
 	"\x02id\x18\x03 \x01(\fR\x02id\x12\x12\n" +
 	"\x04born\x18\x04 \x01(\x04R\x04born\x12\x1a\n" +
-	"\breplaced\x18\x05 \x01(\bR\breplaced\"b\n" +
+	"\breplaced\x18\x05 \x01(\bR\breplaced\x12\x19\n" +
+	"\btrash_id\x18\x06 \x01(\tR\atrashId\x12!\n" +
+	"\fchange_index\x18\a \x01(\rR\vchangeIndex\"b\n" +
 	"\x04Pack\x12\x14\n" +
 	"\x05added\x18\x01 \x01(\x04R\x05added\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x16\n" +

@@ -317,10 +317,11 @@ func (tx transaction) adopt(g *ExternalSubtree, entry *namespace.Entry, source *
 		source.Reset()
 	}
 	// An entry that refers to nothing needs no row. One would put a tiny file's bytes in the catalog, whose packs cannot be erased.
+	// An empty directory has no bytes, and only this row tells a watcher which item it was.
 	var rows []catalog.Change
 	var refs counts.References
 	refs.AddEntry(entry)
-	if len(refs) > 0 {
+	if len(refs) > 0 || entry.IsDir() {
 		rows = append(rows, catalog.Externals.SetWithEntry(catalog.ChangeKey(tx.commit.Number, len(tx.commit.Changes)), source, entry))
 	}
 	for _, pack := range g.GetPacks() {
