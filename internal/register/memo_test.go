@@ -306,3 +306,29 @@ func TestTwoMembersServeAfterAPowerCutOfOne(t *testing.T) {
 		s.wantServing("a", "b")
 	})
 }
+
+func TestACrashDuringTheReplacementOfADeadMember(t *testing.T) {
+	play(t, 3, func(s *scenario) {
+		s.Crash("c")
+		s.Boot("d")
+		struck := make(chan struct{})
+		strike := sync.OnceFunc(func() {
+			s.Kill("a", "b")
+			close(struck)
+		})
+		s.Intercept(func(c registertest.Call) {
+			if path.Base(c.Method) == "Install" {
+				strike()
+				<-s.t.Context().Done()
+			}
+		})
+		a := s.Node("a")
+		go func() { _ = a.Add(s.t.Context(), "d") }()
+		<-struck
+		s.Intercept(nil)
+		s.Boot("a")
+		s.Boot("b")
+		s.pass(5 * time.Second)
+		s.wantServing("a", "b", "d")
+	})
+}
