@@ -26,7 +26,8 @@ No right to read is ever added to what exists. The tree stores no ACLs: each tha
 A file that is still being written, a FIFO or a socket is left out and named, and the command fails once it has copied the rest.
 
 --delete removes only what it saw. It refuses if the two sides have no file in common, if something was moved
-into PATH during the last minute, or if the destination ends in a slash, as /runs/$id does if id is not set.`,
+into PATH during the last minute, or if the destination ends in a slash, as /runs/$id does if id is not set.
+Without --force, an upload through S3 that is under way stays, with the directories that lead to it.`,
 		Example: "  coppice sync /data/sequencer/run42 /runs/42\n  coppice sync --get --delete /reference reference",
 		Args:    cobra.ExactArgs(2),
 	}

@@ -6,6 +6,6 @@
 
 **Cause.** The walk left out the stages of tasks, but not the directories of uploads.
 
-**Fix.** `sync`, `get -r` and Python's listings leave out both, and `sync` does so in a local source too. A directory that is deleted whole still takes an upload in it along, as with `rm -r`.
+**Fix.** `sync`, `get -r` and Python's listings leave out both, and `sync` does so in a local source too.
 
 **Test.** `TestASyncLeavesUploadsAlone`.

@@ -64,8 +64,9 @@ type comparison struct {
 }
 
 // walk is View.Walk without the directories of uploads through S3, which are neither to be copied nor removed.
-// It works out each entry's PathAttached from that of top, which describes dir.
-func walk(ctx context.Context, view client.View, dir string, top client.Info) iter.Seq2[client.Info, error] {
+// It works out each entry's PathAttached from that of top, which describes dir. Unless holders is nil, it notes there
+// the directories that have an upload beneath them.
+func walk(ctx context.Context, view client.View, dir string, top client.Info, holders map[string]bool) iter.Seq2[client.Info, error] {
 	return func(yield func(client.Info, error) bool) {
 		attached := []uint64{top.PathAttached} // This has an item for each depth, down to the last entry.
 		for info, err := range view.Walk(ctx, dir) {
@@ -73,18 +74,22 @@ func walk(ctx context.Context, view client.View, dir string, top client.Info) it
 			attached = attached[:min(depth, len(attached))]
 			info.PathAttached = max(attached[len(attached)-1], info.GetAttached())
 			attached = append(attached, info.PathAttached)
-			if !api.InUpload(info.GetName()) && !yield(info, err) {
+			if api.InUpload(info.GetName()) {
+				for above := path.Dir(info.Name); holders != nil && above != "."; above = path.Dir(above) {
+					holders[above] = true
+				}
+			} else if !yield(info, err) {
 				return
 			}
 		}
 	}
 }
 
-// compare visits every name of the two directories. It holds neither in memory.
-func (s *syncing) compare(ctx context.Context, visit func(pair) error) error {
+// compare visits every name of the two directories. It holds neither in memory. For holders, see walk.
+func (s *syncing) compare(ctx context.Context, holders map[string]bool, visit func(pair) error) error {
 	listing := func(func(client.Info, error) bool) {}
 	if s.top.tree.IsDir() {
-		listing = walk(ctx, s.View, s.tree, s.top.tree)
+		listing = walk(ctx, s.View, s.tree, s.top.tree, holders)
 	}
 	next, stop := iter.Pull2(listing)
 	defer stop()

@@ -30,7 +30,8 @@ func (s *syncing) deleteExtras(ctx context.Context) error {
 	var tops []string
 	var locals []localExtra
 	related, onlyParts := false, true
-	err := s.compare(ctx, func(p pair) error {
+	holders := map[string]bool{}
+	err := s.compare(ctx, holders, func(p pair) error {
 		related = related || p.onBothSides() && !p.tree.IsDir() && !p.local.IsDir()
 		if s.inSource(p) && !p.clashes() {
 			return ctx.Err()
@@ -44,6 +45,9 @@ func (s *syncing) deleteExtras(ctx context.Context) error {
 		}
 		return ctx.Err()
 	})
+	if err == nil && s.up && !s.Force {
+		tops, err = s.besideUploads(ctx, tops, holders)
+	}
 	if err != nil || len(tops) == 0 {
 		return err
 	}
@@ -60,6 +64,31 @@ func (s *syncing) deleteExtras(ctx context.Context) error {
 		return s.deleteInTree(ctx, tops)
 	}
 	return s.deleteLocally(locals)
+}
+
+// besideUploads returns some names, but for each that holds an upload it has what else is in that, since the upload stays.
+func (s *syncing) besideUploads(ctx context.Context, names []string, holders map[string]bool) (extras []string, _ error) {
+	for _, name := range names {
+		if !holders[name] {
+			extras = append(extras, name)
+			continue
+		}
+		var inside []string
+		for info, err := range s.View.List(ctx, s.destination(name), client.ListOptions{}) {
+			if err != nil {
+				return nil, err
+			}
+			if !api.InUpload(info.Name) && !api.InStage(info.Name) {
+				inside = append(inside, name+"/"+info.Name)
+			}
+		}
+		inside, err := s.besideUploads(ctx, inside, holders)
+		if err != nil {
+			return nil, err
+		}
+		extras = append(extras, inside...)
+	}
+	return extras, nil
 }
 
 // deleteInTree removes only what is still as it was seen.

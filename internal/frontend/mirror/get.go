@@ -208,7 +208,7 @@ func (g Getter) Tree(ctx context.Context, from, local string) error {
 		return err
 	}
 	return g.fetch(ctx, from, local, func(fetch fetcher) error {
-		for info, err := range walk(ctx, view, from, top) {
+		for info, err := range walk(ctx, view, from, top, nil) {
 			if err != nil {
 				return err
 			}

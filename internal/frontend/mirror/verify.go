@@ -34,7 +34,7 @@ func (s *syncing) eachVerified(ctx context.Context, visit func(pair) error) erro
 		pairs = pairs[:0]
 		return nil
 	}
-	err := s.compare(ctx, func(p pair) error {
+	err := s.compare(ctx, nil, func(p pair) error {
 		pairs = append(pairs, p)
 		if len(pairs) < window && pairs[0].filesLookAlike() {
 			return nil

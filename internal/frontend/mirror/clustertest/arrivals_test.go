@@ -119,6 +119,29 @@ func TestASyncLeavesUploadsAlone(t *testing.T) {
 	ok(t, syncer.Put(ctx, local, "/runs"))
 }
 
+func TestASyncDeletesAroundAnUpload(t *testing.T) {
+	tree, ctx, local := servertest.Start(t, 1).Client(), t.Context(), t.TempDir()
+	part, tx := "/runs/old/bucket/"+api.UploadPrefix+"0.7-0a/1", tree.Begin()
+	extras := []string{"/runs/old/a", "/runs/old/bucket/b", "/runs/old/bucket/d/c"}
+	for _, path := range append(extras, part, "/runs/common") {
+		tx.Put(path, nil, client.PutOptions{Parents: true})
+	}
+	_, err := tx.Commit(ctx)
+	ok(t, err)
+	ok(t, os.WriteFile(local+"/common", nil, 0o600))
+	syncer := mirror.Syncer{Client: tree, Delete: true, Tell: func(_, _ string) {}, Progress: new(mirror.Progress)}
+	for range 2 {
+		ok(t, syncer.Put(ctx, local, "/runs"))
+		_, err = tree.Stat(ctx, part)
+		ok(t, err)
+	}
+	for _, path := range extras {
+		if _, err := tree.Stat(ctx, path); !client.Absent(err) {
+			t.Errorf("%s has stayed: %v", path, err)
+		}
+	}
+}
+
 func TestASyncWithoutTheRightToDeleteOverwritesAFileThatGrew(t *testing.T) {
 	cluster, ctx, local := servertest.Start(t, 1, servertest.WithKeys(t)), t.Context(), t.TempDir()
 	tree := cluster.Client()
