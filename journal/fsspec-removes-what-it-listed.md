@@ -19,5 +19,5 @@ works, while a file that comes behind the read still stays. A `stat` does not, b
 After 100,000 listed directories, one listing of everything, as old as the oldest, stands for them all. That can only refuse more.
 
 The price is `EBUSY` for a program that lists a name, has another entry moved onto it by somebody else, and removes that unread.
-A move through `coppice.Client` counts as somebody else's. Writes are guarded only within `rsync`, by the ids of its listing: programs often list
+A move through any client of the same process counts as the program's own. Writes are guarded only within `rsync`, by the ids of its listing: programs often list
 a directory and then overwrite a file that others publish by renaming, and a mount allows that too.

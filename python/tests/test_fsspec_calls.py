@@ -25,6 +25,7 @@ from fsspec.generic import rsync
 from fsspec.implementations.local import LocalFileSystem
 
 import coppice
+from coppice._bridge import PROGRAM
 
 
 @pytest.fixture
@@ -635,9 +636,13 @@ def test_rm_of_a_pattern_leaves_what_is_moved_there_meanwhile(
     assert contents(fs, f"{top}/run") == {}
 
 
-def swap(tree: coppice.Client, top: str) -> None:
-    tree.move(f"{top}/run", f"{top}/aside")
-    tree.move(f"{top}/rerun", f"{top}/run")
+def move_as_another(source: str, to: str) -> None:
+    subprocess.run([PROGRAM, "mv", "--replace", source, to], check=True)
+
+
+def swap(top: str) -> None:
+    move_as_another(f"{top}/run", f"{top}/aside")
+    move_as_another(f"{top}/rerun", f"{top}/run")
 
 
 @pytest.mark.parametrize("within", [False, True])
@@ -648,7 +653,7 @@ def test_a_removal_takes_only_what_was_listed(
 ) -> None:
     fs.pipe({f"{top}/run/calls.vcf": b"old", f"{top}/rerun/calls.vcf": b"new"})
     assert list(getattr(fs, listing)(f"{top}/run/*" if listing == "glob" else f"{top}/run"))
-    swap(tree, top)
+    swap(top)
     for _attempt in range(2):
         assert fs.isfile(f"{top}/run/calls.vcf")
         with pytest.raises(OSError, match="moved there"), fs.transaction if within else nullcontext():
@@ -663,7 +668,7 @@ def test_a_removal_takes_what_its_program_knows_of(
     job = f"{top}/queue/{'other' if since == 'unlisted' else 'job'}"
     fs.pipe({f"{top}/queue/job": b"1", f"{top}/next": b"2", f"{top}/own": b"3"})
     fs.ls(f"{top}/queue")
-    tree.move(f"{top}/next", job, replace=True)
+    move_as_another(f"{top}/next", job)
     match since:
         case "ls":
             fs.ls(f"{top}/queue")
@@ -683,22 +688,50 @@ def test_a_removal_takes_what_its_program_knows_of(
     assert not tree.exists(job)
 
 
-def test_a_removal_leaves_what_came_behind_a_read(fs: Any, tree: coppice.Client, top: str) -> None:
+@pytest.mark.parametrize("removal", ["rm", "rm_file"])
+@pytest.mark.parametrize("mover", ["client", "transaction", "thread", "directory", "file system"])
+def test_a_removal_takes_what_its_process_has_moved(
+    fs: Any, tree: coppice.Client, top: str, mover: str, removal: str
+) -> None:
+    old, new = f"{top}/run/calls.vcf", f"{top}/rerun/calls.vcf"
+    fs.pipe({old: b"old", new: b"new", f"{top}/theirs": b"theirs"})
+    fs.ls(f"{top}/run")
+    match mover:
+        case "client":
+            tree.move(new, old, replace=True)
+        case "transaction":
+            with tree.transaction() as tx:
+                tx.move(new, old, replace=True)
+        case "thread":
+            with ThreadPoolExecutor() as pool:
+                pool.submit(tree.move, new, old, replace=True).result()
+        case "directory":
+            tree.move(f"{top}/run", f"{top}/aside")
+            tree.move(f"{top}/rerun", f"{top}/run")
+        case "file system":
+            other = fsspec.filesystem("coppice", skip_instance_cache=True)
+            with other.client:
+                other.mv(new, old)
+    getattr(fs, removal)(old)
+    move_as_another(f"{top}/theirs", old)
+    with pytest.raises(OSError, match="moved there"):
+        getattr(fs, removal)(old)
+
+
+def test_a_removal_leaves_what_came_behind_a_read(fs: Any, top: str) -> None:
     fs.pipe({f"{top}/run/calls.vcf": b"old", f"{top}/rerun/calls.vcf": b"new"})
     (path,) = fs.find(f"{top}/run")
     fs.cat(path)
-    swap(tree, top)
+    swap(top)
     with pytest.raises(OSError, match="moved there"):
         fs.rm(path)
 
 
-def test_very_many_listings_do_not_end_a_guard(
-    fs: Any, tree: coppice.Client, top: str, monkeypatch: pytest.MonkeyPatch
-) -> None:
+def test_very_many_listings_do_not_end_a_guard(fs: Any, top: str, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr("coppice._looks._MAX_PATHS", 2)
     fs.pipe({f"{top}/{directory}/calls.vcf": b"" for directory in ["run", "rerun", *"abc"]})
     fs.ls(f"{top}/run")
-    swap(tree, top)
+    swap(top)
     for directory in "abc":
         fs.rm(fs.ls(f"{top}/{directory}", detail=False))
     with pytest.raises(OSError, match="moved there"):

@@ -6,9 +6,15 @@ renamed into place in between, those names lead to files that the program has ne
 
 import math
 import posixpath
+import sys
+import traceback
+import weakref
 from collections.abc import Iterator
 
-_MAX_PATHS = 100_000  # This bounds each of the two tables.
+_MAX_PATHS = 100_000  # This bounds each table.
+
+# These remove what they have only just listed, and so know nothing of what the rest of the process moves meanwhile.
+_SWEEPERS = {("fsspec.generic", "_rm"), ("pyarrow.fs", "_delete_dir_contents"), ("coppice.filesystem", "_empty")}
 
 
 def _upwards(path: str) -> Iterator[tuple[int, str]]:
@@ -18,12 +24,42 @@ def _upwards(path: str) -> Iterator[tuple[int, str]]:
         path = posixpath.dirname(path)
 
 
+class _Known:
+    """Has the last version in which the program knew what was at some paths, and beneath them."""
+
+    def __init__(self) -> None:
+        self._versions: dict[str, int] = {}
+
+    def note(self, path: str, version: int) -> None:
+        if len(self._versions) >= _MAX_PATHS:  # To forget these only refuses more.
+            self._versions = dict(list(self._versions.items())[_MAX_PATHS // 2 :])
+        self._versions[path] = max(version, self._versions.pop(path, 0))
+
+    def of(self, path: str) -> int:
+        return max(self._versions.get(one, 0) for _distance, one in _upwards(path))
+
+
+# For the servers of each file system, this has the places to which any client of the process has moved something.
+_moves: weakref.WeakValueDictionary[str, _Known] = weakref.WeakValueDictionary()
+
+
+def note_move(servers: str, to: str, version: int) -> None:
+    if moves := _moves.get(servers):
+        moves.note(to.rstrip("/"), version)
+
+
+def is_sweeping() -> bool:
+    frames = traceback.walk_stack(sys._getframe())
+    return any((frame.f_globals.get("__name__"), frame.f_code.co_name) in _SWEEPERS for frame, _line in frames)
+
+
 class Looks:
     """Threads share it without a lock, which a fork could leave held."""
 
-    def __init__(self) -> None:
+    def __init__(self, servers: str) -> None:
         self._listings: dict[str, dict[float, int]] = {}  # For each depth, this has the newest version listed.
-        self._known: dict[str, int] = {}  # The program has read what was there in this version, or moved it there.
+        self._known = _Known()  # This file system has read what was there, or moved it there.
+        self._moves = _moves.setdefault(servers, _Known())
 
     def note_listing(self, top: str, depth: int | None, version: int) -> None:
         if len(self._listings) >= _MAX_PATHS:  # One listing of everything, as old as the oldest, stands for all.
@@ -33,11 +69,8 @@ class Looks:
         depths[depth or math.inf] = max(version, depths.get(depth or math.inf, 0))
 
     def note_known(self, path: str, version: int) -> None:
-        if not self._listings:
-            return
-        if len(self._known) >= _MAX_PATHS:  # To forget these only refuses more.
-            self._known = dict(list(self._known.items())[_MAX_PATHS // 2 :])
-        self._known[path] = max(version, self._known.pop(path, 0))
+        if self._listings:
+            self._known.note(path, version)
 
     def listed(self, path: str) -> int:
         """Returns the version of the last listing that would have shown a path, or 0."""
@@ -49,8 +82,8 @@ class Looks:
         ]
         return max(versions, default=0)
 
-    def known(self, path: str) -> int:
-        return max(self._known.get(one, 0) for _distance, one in _upwards(path))
+    def known(self, path: str, sweeping: bool) -> int:
+        return max(self._known.of(path), 0 if sweeping else self._moves.of(path))
 
 
 class SyncTarget(str):

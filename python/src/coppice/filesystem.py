@@ -16,6 +16,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, nullcontext, suppress
 from datetime import datetime
 from glob import has_magic
+from itertools import repeat
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import IO, Any, Self, cast
@@ -32,7 +33,7 @@ from ._draft import Batch, Draft, Origin, Outline, Preview
 from ._errors import ExpiredError, not_found
 from ._files import access, as_text
 from ._held import Held
-from ._looks import Looks, SyncTarget
+from ._looks import Looks, SyncTarget, is_sweeping
 from ._pairs import by_directory, expand, is_pattern, listed, outermost, pair_up, takes_all, unentered_links, ways_to
 from ._records import local_text
 
@@ -164,7 +165,7 @@ class CoppiceFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
         self.client = Client(server, token, ca, timeout)
         self._view: View = self.client if at is None else self.client.at(at)
         self._is_live = at is None
-        self._looks = Looks()
+        self._looks = Looks(self.client._bridge.servers)
         self._held: Held | None = None  # It is set within a call that reads more than once.
 
     def start_transaction(self) -> Any:
@@ -206,13 +207,13 @@ class CoppiceFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
         if version and self._shows_live(path):
             self._looks.note_known(self._strip_protocol(path), version)
 
-    def _listed_at(self, path: str) -> int:
+    def _listed_at(self, path: str, sweeping: bool = False) -> int:
         """Returns the version in which the program last saw the entry at a path that it has listed, or else 0."""
         version = self._looks.listed(path)
         with suppress(ExpiredError, PermissionError, ValueError):  # Nothing tells that the listing lacked it.
             if version and not self.client.at(version).exists(path):
                 return 0
-        return version and max(version, self._looks.known(path))
+        return version and max(version, self._looks.known(path, sweeping))
 
     def _target(self, path: str) -> tuple[Client | Transaction, str]:
         view, plain = self._locate(path)
@@ -455,7 +456,7 @@ class CoppiceFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
         """Sends each path to the trash as one item. A directory is guarded as in `Client.remove_tree`.
 
         If this file system has listed a path, and a move has since put another entry there, that stays and the call
-        fails with EBUSY. It may go once it has been listed or read, or if this file system has moved it there.
+        fails with EBUSY. It may go once it has been listed or read, or if this process has moved it there.
         """
 
         def remove(changes: Transaction, one: str) -> None:
@@ -475,7 +476,8 @@ class CoppiceFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
             raise ValueError(f"{path} ends in a slash, as if its last name were missing; leave the slash out")
         shallow = recursive and maxdepth is not None
         shown = [one for one in given if not force and self._looks.listed(one) and not is_pattern(self, one)]
-        listed_at = dict(zip(shown, _side_by_side(self._listed_at, zip(shown)), strict=True))
+        versions = _side_by_side(self._listed_at, zip(shown, repeat(is_sweeping())))
+        listed_at = dict(zip(shown, versions, strict=True))
         with self._preview(one_version=shallow or any(map(has_magic, given))) as (preview, plan):
             if shallow:
                 paths = [one for one in expand(plan, asked, True, maxdepth, heed_slash=True) if not plan.isdir(one)]
