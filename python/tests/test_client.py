@@ -500,7 +500,7 @@ def test_undelete_tells_of_the_rest_of_a_directory(tree: coppice.Client, top: st
     tree.write_text(f"{top}/run/results", "results")
     with tree.transaction() as removal:
         removal.remove(f"{top}/run/results")
-        removal.remove(f"{top}/run")
+        removal.remove_tree(f"{top}/run", force=True)
     *_, directory = tree.trash(f"{top}/run")
     with pytest.warns(RuntimeWarning, match="1 other .* earlier"):
         tree.undelete(directory)
