@@ -8,7 +8,7 @@
 
 **Fix.** The trash's directories are listed once. Only an item that was at or above a directory is then looked into, by its id.
 That alone left 82 s of processor for the rest of the run, since each directory was also looked up in the version that had brought it back.
-Now the events of each such version are read once.
+Now the events of each such version are read once, and 11,160 files come back in 6 s, for 11 s of processor.
 
 **Test.** `TestAResumedRestoreDoesNotReadTheTrashForEachDirectory`.
 

@@ -8,6 +8,6 @@
 
 **Fix.** It compares only the rows of packs, and reads the nodes of each level side by side. `fsck` shares the latter.
 
-**Test.** `TestADiffOfAPrefixLoadsOnlyItsPaths`.
+**Test.** `TestADiffOfAPrefixLoadsOnlyItsPaths`. On three busy cores the same case was at most 194 s behind in eight minutes, but had not caught up by then.
 
 **Cost.** Nothing. Collection still removes such rows 512 to a commit, and only later restores remove those of `Restores`.
