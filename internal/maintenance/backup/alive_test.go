@@ -177,3 +177,137 @@ func (w *world) follower(vault objstore.Store) backup.Follower {
 	}
 	return f
 }
+
+func TestARestoreThatWasCutShortGoesOnWithANewerBackup(t *testing.T) {
+	for _, c := range []struct {
+		name                       string
+		acceptedLoss, used, withID bool
+	}{
+		{name: "it goes on"},
+		{name: "unless it may have copied flaws", acceptedLoss: true},
+		{name: "unless servers have used the place", used: true},
+		{name: "unless a backup is asked for", withID: true},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				w, vault, store := start(t, hostile(), commitlog.NewRoot()), hostile(), hostile()
+				w.fill("/a")
+				first, _, err := w.take(vault)
+				w.must(err)
+				earlier := backup.NewCopier(vault, store)
+				earlier.AcceptLoss = c.acceptedLoss
+				_, root, err := earlier.RestoreKept(t.Context(), first, true) // It is cut short before servers get the root.
+				w.must(err)
+				if c.used {
+					start(t, store, root).Do("mkdir /used")
+				}
+				w.fill("/b")
+				Checkpoint()
+				second, _, err := w.take(vault)
+				w.must(err)
+				_, err = w.prune(vault, 1)
+				w.must(err)
+
+				copier := backup.NewCopier(vault, store)
+				_, again, err := copier.RestoreKept(t.Context(), second, !c.withID)
+				if c.acceptedLoss || c.used || c.withID {
+					if !errors.Is(err, api.Code_EXISTS) {
+						t.Errorf("the restore gives %v", err)
+					}
+					return
+				}
+				w.must(err)
+				Pass(time.Minute)
+				if copier.Skipped.Load() == 0 || has(t, store, root.Tree.Pack(root.Head.Pack())) {
+					t.Errorf("it has skipped %d objects, or left the other's last commit", copier.Skipped.Load())
+				}
+				start(t, store, again).wantSound(w.Paths())
+			})
+		})
+	}
+}
+
+// followUntilPruned runs a follower until a prune has ended, or for some hours.
+func (w *world) followUntilPruned(f backup.Follower, after time.Duration) {
+	ctx, stop := context.WithTimeout(w.t.Context(), after+2*time.Hour)
+	defer stop()
+	began := time.Now()
+	f.Pruned = func(_ *backup.Pruned, err error) {
+		w.t.Log("a prune gives", err)
+		if err == nil && time.Since(began) > after {
+			stop()
+		}
+	}
+	if err := f.Run(ctx); !errors.Is(err, context.Canceled) {
+		w.t.Fatalf("no prune has succeeded: %v", err)
+	}
+}
+
+// full takes long to refuse a pack, so that the backup shows that it is alive.
+type full struct{ objstore.Store }
+
+func (s full) Put(ctx context.Context, key string, data []byte) error {
+	if strings.HasPrefix(key, "packs/") {
+		retry.Sleep(ctx, 5*time.Minute)
+	}
+	return limited(s).Put(ctx, key, data)
+}
+
+func TestAFollowerThatStartsInAFullPlacePrunesIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, vault := start(t, hostile(), commitlog.NewRoot()), hostile()
+		f := w.follower(vault)
+		f.Settle = backup.DefaultSettle
+		for range 6 {
+			w.must(f.Take(t.Context(), vault))
+		}
+		take := f.Take
+		w.fill("/more")
+		Checkpoint()
+		if take(t.Context(), full{vault}) == nil { // This was an earlier follower's last.
+			t.Error("a backup has found room")
+		}
+		f.Take = func(ctx context.Context, to objstore.Store) error {
+			if take(ctx, full{to}) == nil {
+				t.Error("a backup has found room")
+			}
+			return nil
+		}
+		w.followUntilPruned(f, 0)
+		left, err := backup.List(t.Context(), vault)
+		w.must(err)
+		if len(left) > 3 {
+			t.Errorf("%d backups are left", len(left))
+		}
+		restored := w.restore(vault, "")
+		restored.wantSound(restored.Paths())
+	})
+}
+
+func TestAFollowerKeepsHourlyBackupsOfADamagedTree(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, vault := start(t, hostile(), commitlog.NewRoot()), hostile()
+		w.must(w.Store.Delete(t.Context(), w.fill("/a")))
+		f := w.follower(vault)
+		f.Pause = 10 * time.Minute
+		f.Take = func(ctx context.Context, to objstore.Store) error {
+			w.Do("mkdir /%d", time.Now().Unix())
+			copier := backup.NewCopier(w.Store, to)
+			copier.Settle, copier.Followed = f.Settle, true
+			if _, err := copier.Take(ctx, w.Register.Root(), func(*api.Damage) {}); ctx.Err() == nil && !errors.Is(err, api.Code_CORRUPT) {
+				t.Errorf("a backup gives %v", err)
+			}
+			return nil
+		}
+		w.followUntilPruned(f, 5*time.Hour)
+		left, err := backup.List(t.Context(), vault)
+		w.must(err)
+		hours := map[int64]bool{}
+		for _, m := range left {
+			hours[m.TimeMs/time.Hour.Milliseconds()] = true
+		}
+		if len(hours) < 5 || len(left) > 10 {
+			t.Errorf("%d backups are left, of %d hours", len(left), len(hours))
+		}
+	})
+}
