@@ -354,6 +354,9 @@ func (s *Server) assemble(ctx context.Context, root commitlog.Root, urgent, bulk
 	})
 	t.replica = replica.New(t.log, t.marker.GuardReads(t.rollback.ForReads()), cfg.Logger)
 	t.replica.Now = s.clock.Now
+	if cfg.Commit.MaxTailBytes > 0 {
+		t.replica.LimitVersions(cfg.Commit.MaxTailBytes)
+	}
 	t.replica.IndexRequestGap, t.replica.LeastIndexGap = s.serverList.Gap, s.pacer.gatherFor
 	t.committer = commit.New(commit.Config{
 		Options: cfg.Commit, Log: t.log, Register: t.rollback.ForWrites(), Replica: t.replica, Resign: s.resign, Logger: cfg.Logger,

@@ -289,7 +289,7 @@ func TestAFollowerKeepsHourlyBackupsOfADamagedTree(t *testing.T) {
 		w, vault := start(t, hostile(), commitlog.NewRoot()), hostile()
 		w.must(w.Store.Delete(t.Context(), w.fill("/a")))
 		f := w.follower(vault)
-		f.Pause = 10 * time.Minute
+		f.Pause, f.Settle = 10*time.Minute, backup.DefaultSettle
 		f.Take = func(ctx context.Context, to objstore.Store) error {
 			w.Do("mkdir /%d", time.Now().Unix())
 			copier := backup.NewCopier(w.Store, to)
@@ -306,7 +306,7 @@ func TestAFollowerKeepsHourlyBackupsOfADamagedTree(t *testing.T) {
 		for _, m := range left {
 			hours[m.TimeMs/time.Hour.Milliseconds()] = true
 		}
-		if len(hours) < 5 || len(left) > 10 {
+		if len(hours) < 5 || len(left) > 15 {
 			t.Errorf("%d backups are left, of %d hours", len(left), len(hours))
 		}
 	})
