@@ -16,6 +16,7 @@ import (
 	. "github.com/coppicefs/coppice/internal/engine/commit/committest"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
+	"github.com/coppicefs/coppice/internal/lab/known"
 	"github.com/coppicefs/coppice/internal/maintenance/backup"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
@@ -107,6 +108,25 @@ func TestAFollowerKeepsABackupWhileItIsRead(t *testing.T) {
 				t.Errorf("%s has outlasted its reader", key)
 			}
 		}
+	})
+}
+
+func TestAFollowerKeepsABackupForAReaderThatMayNotWrite(t *testing.T) {
+	known.Bug(t)
+	synctest.Test(t, func(t *testing.T) {
+		w, vault := start(t, hostile(), commitlog.NewRoot()), objstore.Retry(fakestore.NewInProcess(fakestore.Calm(), 1))
+		w.fill("/a")
+		ctx, stop := context.WithCancel(t.Context())
+		var following sync.WaitGroup
+		defer following.Wait()
+		defer stop()
+		following.Go(func() { _ = w.follower(vault).Run(ctx) })
+		Pass(10 * time.Minute)
+		copier := backup.NewCopier(heldReader{vault, func() {}}, nil)
+		m, err := copier.Choose(ctx, "")
+		w.must(err)
+		Pass(time.Hour)
+		w.must(copier.WantKept(ctx, m))
 	})
 }
 
