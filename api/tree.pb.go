@@ -2192,6 +2192,7 @@ type ListTrashRequest struct {
 	Id            string                 `protobuf:"bytes,5,opt,name=id" json:"id,omitempty"`                                    // only this item, if set
 	Holders       bool                   `protobuf:"varint,6,opt,name=holders" json:"holders,omitempty"`                         // also each directory above the path that took it to the trash
 	OnlyExpiry    bool                   `protobuf:"varint,7,opt,name=only_expiry,json=onlyExpiry" json:"only_expiry,omitempty"` // No item is listed. If any has ever expired, there is one answer, with only expired_ms.
+	Displaced     bool                   `protobuf:"varint,8,opt,name=displaced" json:"displaced,omitempty"`                     // also the output of displaced writers of the path, which has ".~VERSION~" after it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2271,6 +2272,13 @@ func (x *ListTrashRequest) GetHolders() bool {
 func (x *ListTrashRequest) GetOnlyExpiry() bool {
 	if x != nil {
 		return x.OnlyExpiry
+	}
+	return false
+}
+
+func (x *ListTrashRequest) GetDisplaced() bool {
+	if x != nil {
+		return x.Displaced
 	}
 	return false
 }
@@ -2736,7 +2744,7 @@ const file_api_tree_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x17\n" +
 	"\atime_ms\x18\x03 \x01(\x03R\x06timeMs\x12\x10\n" +
 	"\x03who\x18\x04 \x01(\tR\x03who\x12\x12\n" +
-	"\x04path\x18\x05 \x01(\tR\x04path\"\xc5\x01\n" +
+	"\x04path\x18\x05 \x01(\tR\x04path\"\xe3\x01\n" +
 	"\x10ListTrashRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12!\n" +
@@ -2745,7 +2753,8 @@ const file_api_tree_proto_rawDesc = "" +
 	"\x02id\x18\x05 \x01(\tR\x02id\x12\x18\n" +
 	"\aholders\x18\x06 \x01(\bR\aholders\x12\x1f\n" +
 	"\vonly_expiry\x18\a \x01(\bR\n" +
-	"onlyExpiry\"\xc3\x02\n" +
+	"onlyExpiry\x12\x1c\n" +
+	"\tdisplaced\x18\b \x01(\bR\tdisplaced\"\xc3\x02\n" +
 	"\tTrashItem\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x18\n" +

@@ -45,7 +45,8 @@ func trashListCommand() *cobra.Command {
 		Use:   "list [PATH]",
 		Short: "List what can still be restored, or what of that was at or beneath a path",
 		Long: `List what can still be restored, or what of that was at or beneath a path.
-If the path went to the trash with a directory above it, that directory is listed.`,
+If the path went to the trash with a directory above it, that directory is listed.
+So is the output of a writer that another displaced from it, as PATH.~VERSION~.`,
 		Example: "  coppice trash list\n  coppice trash list --newest-first --limit 20 /runs/42",
 		Args:    cobra.MaximumNArgs(1),
 	}
@@ -56,7 +57,8 @@ If the path went to the trash with a directory above it, that directory is liste
 	return clientCommand(cmd, func(in *invocation) error {
 		defer in.table("ID\tREMOVED\tBY\tSIZE\tPATH")()
 		var listed uint64
-		o := client.TrashOptions{Path: in.arg(0, ""), Holders: true, Since: since(), After: *after, NewestFirst: *newestFirst}
+		o := client.TrashOptions{Path: in.arg(0, ""), Since: since(), After: *after, NewestFirst: *newestFirst}
+		o.Holders, o.Displaced = true, true
 		for item, err := range in.client.ListTrash(in.ctx, o) {
 			if err != nil {
 				return err
@@ -64,6 +66,9 @@ If the path went to the trash with a directory above it, that directory is liste
 			if item.HiddenPath != "" {
 				in.warn("%s has gone to the trash as item %s, which this token may not read", item.HiddenPath, item.Id)
 				continue
+			}
+			if item.Held != nil {
+				in.warn("item %s is all of %s: to discard only %s, restore the item elsewhere first", item.Id, item.Path, o.Path)
 			}
 			when, entry := time.UnixMilli(item.TimeMs), item.Entry
 			in.print(object{
@@ -184,7 +189,8 @@ func trashEmptyCommand() *cobra.Command {
 of a file, and files that were removed one by one, are items of their own. Older versions still have the files until
 the history has passed. The next collection then erases their bytes from the bucket, but
 for old copies of very small files, which the monthly audit erases. 'coppice gc --audit'
-does both at once. A named version, a clone or a backup keeps its own files.`,
+does both at once, and fails if an open file or an upload may still keep them.
+A named version, a clone or a backup keeps its own files.`,
 		Example: "  coppice trash empty /runs/42\n  coppice trash empty --all",
 		Args:    cobra.MaximumNArgs(1),
 	}
@@ -211,7 +217,7 @@ does both at once. A named version, a clone or a backup keeps its own files.`,
 // warnOfOtherItems keeps a user who means to erase a path from overlooking its earlier contents.
 func (in *invocation) warnOfOtherItems(arg string) {
 	path, _ := in.trashPath(arg) // It has been checked.
-	for _, err := range in.client.ListTrash(in.ctx, client.TrashOptions{Path: path, Holders: true}) {
+	for _, err := range in.client.ListTrash(in.ctx, client.TrashOptions{Path: path, Holders: true, Displaced: true}) {
 		if err == nil {
 			in.warn("other items from %s stay in the trash: 'coppice trash list' with that path shows them", path)
 		}

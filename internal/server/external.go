@@ -165,7 +165,9 @@ type externalPacker struct {
 
 // add puts an entry into an external subtree, which may be used once store has succeeded.
 func (p *externalPacker) add(ctx context.Context, entry *namespace.Entry, external *commit.ExternalSubtree) (err error) {
-	if entry.Checkpointed() {
+	// The entry goes into a row of the catalog, whose packs cannot be erased. So it must hold none of the file's bytes.
+	mixed := entry.HasBytesBesideAChunk()
+	if entry.Checkpointed() && !mixed {
 		external.Entry = entry.Append(nil)
 		return nil
 	}
@@ -180,6 +182,9 @@ func (p *externalPacker) add(ctx context.Context, entry *namespace.Entry, extern
 		}
 		external.WriteLease = &api.Lease{Version: version, Nonce: take.GetNonce()}
 		p.first, p.packer = external, p.core.log.NewPacker(ctx, namespace.WriteLeaseOf(external.GetWriteLease()))
+	}
+	if mixed {
+		entry = p.packer.WithStoredExtents(entry)
 	}
 	external.Entry, err = p.packer.Append(nil, entry)
 	return err

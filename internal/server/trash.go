@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	"context"
+	"regexp"
 	"strings"
 	"sync"
 
@@ -64,13 +65,14 @@ func (s *Server) ListTrash(req *api.ListTrashRequest, stream api.Tree_ListTrashS
 		if err != nil {
 			return err
 		}
-		if (api.Within(item.Path, dir) || req.GetHolders() && api.Within(dir, item.Path)) && item.TimeMs >= req.GetSinceMs() {
+		listed := api.Within(item.Path, dir) || req.GetDisplaced() && wasDisplacedFrom(item.Path, dir)
+		if (listed || req.GetHolders() && api.Within(dir, item.Path)) && item.TimeMs >= req.GetSinceMs() {
 			item, err = recaller.knownItem(item)
 			if err != nil {
 				return api.Errorf(api.CodeOf(err), "", "item %s of the trash: %s", item.ID, api.AsError(err).GetDetail())
 			}
 		}
-		if api.Within(item.Path, dir) && item.TimeMs >= req.GetSinceMs() {
+		if listed && item.TimeMs >= req.GetSinceMs() {
 			if err := send(describeTrashed(item)); err != nil {
 				return err
 			}
@@ -88,6 +90,14 @@ func (s *Server) ListTrash(req *api.ListTrashRequest, stream api.Tree_ListTrashS
 		}
 	}
 	return nil
+}
+
+// displacedSuffix is what the committer adds to the path of an item, if another file has taken that.
+var displacedSuffix = regexp.MustCompile(`^(\.~\d+~)+$`)
+
+func wasDisplacedFrom(itemPath, path string) bool {
+	suffix, found := strings.CutPrefix(itemPath, path)
+	return found && displacedSuffix.MatchString(suffix)
 }
 
 // sendExpiry tells the time after which no item has expired. The floor alone would not do: it has the time of the oldest

@@ -6,6 +6,7 @@
 
 **Cause.** A restore leaves a row with the entry, so that the collector keeps what that refers to. A tiny file's bytes are in its entry, and packs of the catalog are freed only by age.
 
-**Fix.** An entry that refers to nothing gets no row: its commit has all of it. Moving the bytes out at the catalog's checkpoint was rejected, since a recovery would then have to mend such rows after a lost pack.
+**Fix.** An entry that refers to nothing gets no row: its commit has all of it. One that has a few bytes beside a chunk gets its extents written to a block first, which costs that restore a lease and a pack.
+Moving the bytes out at the catalog's checkpoint was rejected, since a recovery would then have to mend such rows after a lost pack.
 
-**Test.** `TestAnAuditThatNamesNothingHasErasedEverything`; without the fix, 2 of its first 30 seeds fail.
+**Test.** `TestAnAuditThatNamesNothingHasErasedEverything`; without the fix, 2 of its first 30 seeds fail. The scenario `erasure-leaves-nothing` has the bytes beside a chunk.
