@@ -449,6 +449,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Lost data**
 
+- [A follower kept no hourly or daily backups of a damaged tree](a-follower-kept-no-hourly-backups-of-a-damaged-tree.md)
 - [A rehearsed restore pushed out the backups of the real one](trial-restore-pushes-out-the-real-backups.md)
 - [`backup get` stopped at a lost block of a directory](backup-get-stops-at-a-lost-block.md)
 - [One rotted bit in a manifest voided its backup](one-rotted-manifest-voids-a-backup.md)
@@ -494,6 +495,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Waits, refusals and cost**
 
+- [A restore could not be run again beside a follower](a-restore-could-not-be-rerun-beside-a-follower.md)
+- [A follower never pruned a place that was full](a-follower-never-pruned-a-full-place.md)
 - [A large undelete left `backup --follow` behind](an-undelete-left-the-follower-behind.md)
 - [A follower that started beside a sick server exited](a-follower-that-starts-beside-a-sick-server-exits.md)
 - [A new binary's backup of an old tree shut the old release out of its backups](new-backup-of-an-old-tree-shuts-out-the-old-release.md)
@@ -612,6 +615,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Waits, refusals and cost**
 
+- [`recover --dry-run` failed beside a cluster in use](a-dry-recovery-failed-beside-a-live-cluster.md)
 - [`fsck` gave up during an election](fsck-gave-up-during-an-election.md)
 - [One lost directory stopped all writes](one-lost-directory-stops-all-writes.md)
 - [`discard` hung in a full bucket](discard-hangs-in-a-full-bucket.md)
@@ -895,6 +899,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Wrong answers**
 
+- [The steps of erasure missed a displaced writer's output](erasure-missed-a-displaced-writers-output.md)
 - [A wide task published a killed job's part as whole](wide-task-publishes-a-killed-jobs-part-as-whole.md)
 - [Walks met a part of a task that was not published](walks-met-a-part-of-an-unpublished-task.md)
 - [The console took a row of the trash for the whole removal](the-console-took-a-row-for-a-removal.md)
