@@ -807,7 +807,10 @@ type Stats struct {
 	DatedMs   int64  `protobuf:"varint,61,opt,name=dated_ms,json=datedMs" json:"dated_ms,omitempty"`
 	// These have only a path and an entry. One is left out if it is no directory, if the caller may not look it up, or
 	// if the server does not have it in memory. So an absence says nothing.
-	Directories   []*Found `protobuf:"bytes,62,rep,name=directories" json:"directories,omitempty"`
+	Directories []*Found `protobuf:"bytes,62,rep,name=directories" json:"directories,omitempty"`
+	// If the read was at a time, this is the date of the version. A later one may have been dated before that time too,
+	// while it waited for the store.
+	TimeMs        int64 `protobuf:"varint,63,opt,name=time_ms,json=timeMs" json:"time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -889,6 +892,13 @@ func (x *Stats) GetDirectories() []*Found {
 		return x.Directories
 	}
 	return nil
+}
+
+func (x *Stats) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
 }
 
 type Found struct {
@@ -2617,7 +2627,7 @@ const file_api_tree_proto_rawDesc = "" +
 	"\ashallow\x18\x19 \x01(\bR\ashallow\x12\x16\n" +
 	"\x06dating\x18< \x01(\bR\x06dating\x12 \n" +
 	"\vdirectories\x18= \x03(\tR\vdirectories\x12\x16\n" +
-	"\x06nearby\x18> \x01(\bR\x06nearby\"\xe0\x01\n" +
+	"\x06nearby\x18> \x01(\bR\x06nearby\"\xf9\x01\n" +
 	"\x05Stats\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12$\n" +
 	"\x05found\x18\x02 \x03(\v2\x0e.coppice.FoundR\x05found\x12\x13\n" +
@@ -2626,7 +2636,8 @@ const file_api_tree_proto_rawDesc = "" +
 	"\n" +
 	"dated_from\x18< \x01(\x04R\tdatedFrom\x12\x19\n" +
 	"\bdated_ms\x18= \x01(\x03R\adatedMs\x120\n" +
-	"\vdirectories\x18> \x03(\v2\x0e.coppice.FoundR\vdirectories\"\x86\x02\n" +
+	"\vdirectories\x18> \x03(\v2\x0e.coppice.FoundR\vdirectories\x12\x17\n" +
+	"\atime_ms\x18? \x01(\x03R\x06timeMs\"\x86\x02\n" +
 	"\x05Found\x12$\n" +
 	"\x05entry\x18\x01 \x01(\v2\x0e.coppice.EntryR\x05entry\x12$\n" +
 	"\x05error\x18\x02 \x01(\v2\x0e.coppice.ErrorR\x05error\x12 \n" +

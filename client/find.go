@@ -70,6 +70,7 @@ type search struct {
 	view  View
 	top   string
 	old   uint64 // Nothing that last changed in this version, or before, is Newer.
+	oldMs int64  // This is that version's date, if it is known.
 	parts chan chan Info
 
 	// Every version after these is known to be later than Older, or than Newer.

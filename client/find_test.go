@@ -27,6 +27,19 @@ func TestFindTakesForNewerWhatADelayedCommitHasBrought(t *testing.T) {
 	}
 }
 
+func TestFindTakesForNewerWhatADelayedCommitHasEdited(t *testing.T) {
+	const oldMs = 990_000
+	s := search{FindOptions: FindOptions{Newer: time.Unix(1000, 0)}, old: 5, pastNewer: 5, oldMs: oldMs}
+	for _, kind := range []api.Kind{api.Kind_FILE, api.Kind_DIRECTORY} {
+		// The one that has the older date was only finished in version 6, or had a change beneath it.
+		for changedMs, want := range map[int64]bool{oldMs: false, oldMs + 1: true} {
+			if s.matches("/f", &Entry{Kind: kind, MtimeNs: 1, CtimeNs: changedMs * 1e6, Attached: 2, Changed: 6}) != want {
+				t.Errorf("a %v that changed at %d should be newer: %t", kind, changedMs, want)
+			}
+		}
+	}
+}
+
 func TestFindLeavesOutAndCountsWhatNothingDates(t *testing.T) {
 	then := time.Unix(1000, 0) // The history starts later, at version 5.
 	for _, s := range []*search{

@@ -6,6 +6,6 @@
 
 **Cause.** The history records such delays, but `find` used it only for entries with no change time of their own.
 
-**Fix.** An entry that was put in place by a version which was published after the time is newer. Delays of under a second are not recorded, and a change in place still goes by its date, so the help points pollers to `watch`.
+**Fix.** An entry that was put in place by a version which was published after the time is newer. Delays of under a second are not recorded, so the help points pollers to `watch`.
 
 **Test.** `TestFindTakesForNewerWhatADelayedCommitHasBrought`.
