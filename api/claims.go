@@ -16,7 +16,7 @@ const (
 )
 
 // ByPath is set in Lock.claim by an owner whose writes name a path. If another client removes the file, or moves
-// something over it, the lease of such an owner ends, whether it holds the lock or waits for it.
+// something over it, the lease of such a holder ends. One that only waits finds out by AwaitLock.in_tree.
 const ByPath = 1 << 63
 
 // LastByte is the end of a lock that covers a file however long it grows.

@@ -436,6 +436,7 @@ type AwaitLock struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Lease         *Lease                 `protobuf:"bytes,1,opt,name=lease" json:"lease,omitempty"`
 	Claim         uint64                 `protobuf:"varint,2,opt,name=claim" json:"claim,omitempty"`
+	InTree        bool                   `protobuf:"varint,3,opt,name=in_tree,json=inTree" json:"in_tree,omitempty"` // It fails as NOT_FOUND if the owner's file has been removed or replaced.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -482,6 +483,13 @@ func (x *AwaitLock) GetClaim() uint64 {
 		return x.Claim
 	}
 	return 0
+}
+
+func (x *AwaitLock) GetInTree() bool {
+	if x != nil {
+		return x.InTree
+	}
+	return false
 }
 
 // TestLock is a linearizable read of what would be in the way of a lock.
@@ -649,10 +657,11 @@ const file_api_claims_proto_rawDesc = "" +
 	"\tLockRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\x12\x1c\n" +
-	"\texclusive\x18\x03 \x01(\bR\texclusive\"G\n" +
+	"\texclusive\x18\x03 \x01(\bR\texclusive\"`\n" +
 	"\tAwaitLock\x12$\n" +
 	"\x05lease\x18\x01 \x01(\v2\x0e.coppice.LeaseR\x05lease\x12\x14\n" +
-	"\x05claim\x18\x02 \x01(\x04R\x05claim\"u\n" +
+	"\x05claim\x18\x02 \x01(\x04R\x05claim\x12\x17\n" +
+	"\ain_tree\x18\x03 \x01(\bR\x06inTree\"u\n" +
 	"\bTestLock\x12$\n" +
 	"\x05lease\x18\x01 \x01(\v2\x0e.coppice.LeaseR\x05lease\x12!\n" +
 	"\x04lock\x18\x02 \x01(\v2\r.coppice.LockR\x04lock\x12 \n" +

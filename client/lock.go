@@ -47,6 +47,7 @@ type LockOptions struct {
 	Offset uint64
 	Length uint64 // 0 means up to the end, however long the file grows
 	// Wait queues behind those who asked before, for as long as the context lasts. Deadlocks are not detected.
+	// If the file is removed or replaced meanwhile, the owner asks for what is at the path by then.
 	Wait bool
 	// Base, if it is set, is the entry that the path starts from, wherever that is now.
 	Base *api.Ref

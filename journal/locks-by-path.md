@@ -10,4 +10,4 @@
 
 A mount must not be fenced so. The SDK therefore sets the top bit of its claim's number, which the client chooses and the catalog already stores. An old server ignores that, and an old client is not protected.
 
-**Cost.** A holder loses all its locks if another client removes one of their files. A removal reads about 3 KB of rows for each locked file beneath it. By that estimate, one that takes some 80,000 locked files at once is refused as too costly.
+**Cost.** A holder loses all its locks if another client removes one of their files. A removal reads a few rows for each locked file beneath it. At first that counted in full, and [40,000 were too many](bugs/many-locks-kept-a-run-from-being-removed.md). Waiters were fenced too, [which was needless](bugs/a-waiter-for-a-removed-lock-file-lost-its-other-locks.md).

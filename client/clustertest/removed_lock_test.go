@@ -2,6 +2,7 @@ package clustertest
 
 import (
 	"testing"
+	"time"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
@@ -42,5 +43,34 @@ func TestALockIsLostIfAnotherTakesItsFileOutOfTheTree(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestAWaiterForARemovedFileAsksAgainAndKeepsItsOtherLocks(t *testing.T) {
+	holder, ctx := start(t), t.Context()
+	for change, want := range map[string]api.Code{
+		"rm /f":                     client.ErrNotFound,
+		"rm /f; put /f":             api.Code_OK,
+		"put /g; mv /g /f -replace": api.Code_OK,
+	} {
+		must(t)(holder.Apply(ctx, optest.Ops("put /f -replace; put /job -replace")...))
+		waiter := holder.Fork()
+		held, job, awaited := holder.NewLock(client.Flock), waiter.NewLock(client.Flock), waiter.NewLock(client.Flock)
+		ok(t, held.Acquire(ctx, "/f", client.LockOptions{}))
+		ok(t, job.Acquire(ctx, "/job", client.LockOptions{}))
+		before, result := waiter.Seen(), make(chan error, 1)
+		go func() { result <- awaited.Acquire(ctx, "/f", client.LockOptions{Wait: true}) }()
+		for waiter.Seen() == before && len(result) == 0 {
+			time.Sleep(time.Millisecond)
+		}
+		must(t)(holder.Apply(ctx, optest.Ops("%s", change)...))
+		ok(t, held.Close(ctx))
+		wantCode(t, <-result, want)
+		if want == api.Code_OK {
+			wantCode(t, held.Acquire(ctx, "/f", client.LockOptions{}), client.ErrBusy)
+		}
+		must(t)(waiter.Put(ctx, "/out", nil, client.PutOptions{Replace: true}))
+		ok(t, awaited.Close(ctx))
+		ok(t, job.Close(ctx))
 	}
 }

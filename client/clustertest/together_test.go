@@ -1,9 +1,11 @@
 package clustertest
 
 import (
+	"os"
 	"testing"
 
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
 func TestChangesThatBelongTogetherNeverPassForWholeInPart(t *testing.T) {
@@ -51,4 +53,20 @@ func TestChangesThatBelongTogetherNeverPassForWholeInPart(t *testing.T) {
 			}
 		}
 	}
+}
+
+// The write makes the Writer save its append, and is then refused. So Sync has nothing left to send.
+func TestASyncFinishesWhatAnEarlySaveHasLeftUnfinished(t *testing.T) {
+	t.Parallel()
+	c := dialWith(t, servertest.Start(t, 1), func(c *client.Config) { c.Budget = client.NewBudget(1 << 20) })
+	must(t)(c.Put(t.Context(), "/f", []byte("old"), client.PutOptions{}))
+	w, err := c.OpenWriter(t.Context(), "/f", client.WriterOptions{Together: true, Spool: os.DevNull})
+	ok(t, err)
+	defer w.Close()
+	ok(t, second(w.Append([]byte("new"))))
+	if _, err := w.WriteAt(make([]byte, 4<<20), 6); err == nil {
+		t.Fatal("the spool has taken the write")
+	}
+	ok(t, second(w.Sync()))
+	wantFile(t, c, "/f", []byte("oldnew"))
 }

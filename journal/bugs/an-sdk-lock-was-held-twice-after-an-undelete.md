@@ -6,6 +6,6 @@
 
 **Cause.** A removal leaves a lock on the removed file, as Linux does. That is right for a mount, whose writes go to the file. The SDK's go to the path.
 
-**Fix.** [The removal ends the lease of an SDK holder or waiter](../locks-by-path.md), unless that client has made it.
+**Fix.** [The removal ends the lease of an SDK holder](../locks-by-path.md), unless that client has made it.
 
 **Test.** `TestALockIsLostIfAnotherTakesItsFileOutOfTheTree`.

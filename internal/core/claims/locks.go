@@ -262,7 +262,15 @@ func Waiting(b catalog.Catalog, req *api.AwaitLock, who string) (bool, error) {
 		return false, err
 	}
 	c, err := catalog.Claims.Get(b, claimKey(LeaseKey(req.GetLease()), req.GetClaim()))
-	return len(c.Value.GetWanted()) > 0, err
+	if err != nil || c.Value == nil {
+		return false, err
+	}
+	if req.GetInTree() {
+		if path, err := pathOf(b, c.Value.GetNode()); err != nil || path == "" {
+			return false, cmp.Or(err, error(api.Errorf(api.Code_NOT_FOUND, "", "the file has been removed or replaced")))
+		}
+	}
+	return len(c.Value.GetWanted()) > 0, nil
 }
 
 // Test returns who holds something in the way of a lock on the file at its path, and what. Both are nil if nobody does.

@@ -135,14 +135,27 @@ func (tx transaction) displace(index int, op *api.Op, d displacement) error {
 	if err != nil {
 		return err
 	}
-	locked, err := claims.FileNodes(tx.draft.Catalog(), d.path)
+	// No number of locks may keep a directory from being removed. So the search for their holders
+	// is never cut short, and costs the write no more than uses up its token's share of the batch.
+	var search catalog.Meter
+	searched := func() catalog.Catalog {
+		rows := tx.draft.Catalog()
+		rows.Meter = &search
+		return rows
+	}
+	defer func() { tx.draft.RowMeter.Work += min(search.Work, 2*maxBatchWork) }()
+	holds, err := claims.HeldByPath(searched(), d.path, own)
 	if err != nil {
 		return err
 	}
 	if err := tx.follow(d); err != nil {
 		return err
 	}
-	return tx.claims().FenceIfLoose(locked, own)
+	loose, err := claims.LooseAmong(searched(), holds)
+	if err != nil {
+		return err
+	}
+	return tx.claims().Fence(loose)
 }
 
 // follow takes locks and quotas through a displacement that has been done.

@@ -125,7 +125,8 @@ func (l *Lock) acquireOnce(ctx context.Context, o LockRequest) error {
 	}
 }
 
-// request asks for a range once. It is neither granted nor refused if another call has ended its wait.
+// request asks for a range once. It is neither granted nor refused if another call has ended its wait,
+// or if the owner goes by path and the file has left the tree meanwhile.
 func (l *Lock) request(ctx context.Context, o LockRequest) (granted bool, err error) {
 	if len(l.held) == 0 {
 		if err := l.conn.awaitUnfenced(ctx); err != nil {
@@ -189,13 +190,14 @@ func (l *Lock) obtain(ctx context.Context, ranges []*api.LockRange, o LockReques
 	}
 	*place = cmp.Or(*place, l.changedIn)
 	lease, changes := l.lease, l.changes
+	inTree := l.number&api.ByPath != 0 && len(l.held) == 0
 	l.awaited = changes
 	l.mu.Unlock()
-	err = l.await(ctx, lease)
+	err = l.await(ctx, lease, inTree)
 	l.mu.Lock()
 	l.awaited = 0
 	l.conn.claims.locked(func() { l.contend() }) // Others may have queued behind it, and no waiter is asked.
-	if l.changes != changes {
+	if l.changes != changes || inTree && errors.Is(err, api.Code_NOT_FOUND) {
 		return false, nil
 	}
 	if err != nil {
@@ -252,9 +254,9 @@ func (l *Lock) moveOnce(ctx context.Context, file *api.Ref) error {
 }
 
 // ask returns the owner's state once it no longer waits, or after a few seconds.
-func (l *Lock) ask(ctx context.Context, lease *ClaimLease) (*api.LockState, error) {
+func (l *Lock) ask(ctx context.Context, lease *ClaimLease, inTree bool) (*api.LockState, error) {
 	state, err := l.conn.askLock(ctx, &api.Request{
-		Request: &api.Request_AwaitLock{AwaitLock: &api.AwaitLock{Lease: lease.id, Claim: l.number}},
+		Request: &api.Request_AwaitLock{AwaitLock: &api.AwaitLock{Lease: lease.id, Claim: l.number, InTree: inTree}},
 	})
 	if errors.Is(err, api.Code_FENCED) {
 		l.conn.claims.locked(func() { l.conn.claims.end(lease) })
@@ -264,9 +266,9 @@ func (l *Lock) ask(ctx context.Context, lease *ClaimLease) (*api.LockState, erro
 }
 
 // await returns once the owner no longer waits, because it has been granted the lock or has changed it.
-func (l *Lock) await(ctx context.Context, lease *ClaimLease) error {
+func (l *Lock) await(ctx context.Context, lease *ClaimLease, inTree bool) error {
 	for {
-		state, err := l.ask(ctx, lease)
+		state, err := l.ask(ctx, lease, inTree)
 		// A wait outlasts an outage: Config.Timeout bounds only one answer.
 		outage := api.CodeOf(err).Transient() && ctx.Err() == nil && l.conn.link.ctx.Err() == nil
 		if !outage && !state.GetWaiting() {
