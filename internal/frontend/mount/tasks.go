@@ -11,7 +11,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"github.com/moby/sys/mountinfo"
@@ -20,13 +19,22 @@ import (
 	"github.com/coppicefs/coppice/internal/base/retry"
 )
 
-// TaskSource is the Config.Source of the pinned mounts of a tree's tasks.
-func TaskSource(tree string) string { return fmt.Sprintf("coppice-run:%x", tree) }
+const (
+	// TaskWait is how long a new mount waits for the tasks that are running.
+	TaskWait = 5 * time.Second
+	// ViewSource begins the source of each mount that a task makes. A seal has just that.
+	ViewSource = "coppice-run"
+)
 
-// awaitTasks returns once no task of the tree can reach a new mount. It gives up on one that is stopped.
+// TaskSource is the Config.Source of the pinned mounts of a tree's tasks.
+func TaskSource(tree string) string { return fmt.Sprintf("%s:%x", ViewSource, tree) }
+
+// awaitTasks returns once each task of the tree has its own view in the place of a new mount. It gives up on one that is
+// stopped, or that keeps the mount sealed.
 func (f *common) awaitTasks(ctx context.Context, device uint64) {
-	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	ctx, cancel := context.WithTimeout(ctx, TaskWait)
 	defer cancel()
+	source := TaskSource(f.conn.Tree())
 	seen := map[string]bool{viewOf("/proc/self"): true} // A task may mount the tree for itself.
 	processes, _ := filepath.Glob("/proc/[0-9]*")       // The pattern is valid.
 	for _, process := range processes {
@@ -35,24 +43,38 @@ func (f *common) awaitTasks(ctx context.Context, device uint64) {
 			continue
 		}
 		seen[view] = true
-		for isOpenToTask(process, TaskSource(f.conn.Tree()), device) {
-			if !retry.Sleep(ctx, 5*time.Millisecond) {
-				f.Logger.Warn("a task has not covered this new mount, and may write through it", "process", process)
-				return
-			}
+		open, sealed := shownToTask(process, source, device)
+		for (open || sealed) && retry.Sleep(ctx, 5*time.Millisecond) {
+			open, sealed = shownToTask(process, source, device)
+		}
+		if open {
+			f.Logger.Warn("a task has not covered this new mount, and may write through it", "process", process)
 		}
 	}
 }
 
-// isOpenToTask reports whether a process is of a task, and has a mount with nothing on top of it.
-func isOpenToTask(process, source string, device uint64) bool {
+// shownToTask reports whether a process is of a task and has a mount with nothing on top of it, or with only a seal.
+func shownToTask(process, source string, device uint64) (open, sealed bool) {
 	text, _ := os.ReadFile(process + "/mountinfo") // It may have ended.
 	if !bytes.Contains(text, []byte(source)) {
-		return false
+		return false, false
 	}
 	mounts := parseMounts(text)
-	return slices.ContainsFunc(mounts, func(m *mountinfo.Info) bool {
-		covers := func(above *mountinfo.Info) bool { return above.Parent == m.ID && above.Mountpoint == m.Mountpoint }
-		return unix.Mkdev(uint32(m.Major), uint32(m.Minor)) == device && !slices.ContainsFunc(mounts, covers)
-	})
+	coverOf := func(m *mountinfo.Info) *mountinfo.Info {
+		for _, above := range mounts {
+			if above.Parent == m.ID && above.ID != m.ID && above.Mountpoint == m.Mountpoint {
+				return above
+			}
+		}
+		return nil
+	}
+	for _, m := range mounts {
+		if unix.Mkdev(uint32(m.Major), uint32(m.Minor)) != device {
+			continue
+		}
+		cover := coverOf(m)
+		open = open || cover == nil
+		sealed = sealed || cover != nil && cover.Source == ViewSource && cover.FSType == "fuse" && coverOf(cover) == nil
+	}
+	return open, sealed
 }

@@ -6,6 +6,7 @@ package workspace
 
 import (
 	"fmt"
+	"net/netip"
 	"os"
 	"testing"
 	"time"
@@ -16,7 +17,10 @@ import (
 	"github.com/coppicefs/coppice/client/admin"
 	tokens "github.com/coppicefs/coppice/internal/engine/access"
 	"github.com/coppicefs/coppice/internal/frontend/fusedev"
+	"github.com/coppicefs/coppice/internal/frontend/mount"
 	"github.com/coppicefs/coppice/internal/lab/known"
+	"github.com/coppicefs/coppice/internal/lab/ports"
+	"github.com/coppicefs/coppice/internal/lab/relay"
 	"github.com/coppicefs/coppice/internal/server"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
@@ -204,6 +208,38 @@ func TestLaterMountsShowTheViewOrAnotherTree(t *testing.T) {
 	task := r.start(fmt.Sprintf(pause+"; "+settled+"cp %[1]s/theirs/input %[1]s/ours/run/copy", dir), job{}).paused()
 	other.mountOn(dir + "/theirs")
 	r.mountOn(dir + "/ours")
+	task.exits(0)
+	r.has("/run", "copy=1")
+}
+
+// farServer returns an address at which the server answers late.
+func (r *rig) farServer() string {
+	var reserved ports.Set
+	r.Cleanup(reserved.Release)
+	address, err := reserved.Any()
+	r.ok(err)
+	listening := make(chan error, 2)
+	far, near := netip.MustParseAddrPort(address), netip.MustParseAddrPort(r.cluster.Addresses[0])
+	go func() {
+		listening <- relay.Serve(r.Context(), far, near, 100*time.Millisecond, func() { listening <- nil })
+	}()
+	r.ok(<-listening)
+	return address
+}
+
+// The supervisor asks the servers what such a mount shows, and it is sealed until they have answered.
+func TestALaterMountOfADirectoryIsReadyOnlyOnceATaskMayUseIt(t *testing.T) {
+	r := newRigAlone(t)
+	r.put("/data/input", "1")
+	dir := r.sharedDir() + "/data"
+	r.ok(os.Mkdir(dir, 0o755))
+	task := r.start(pause+"; cp "+dir+"/input copy", job{Servers: []string{r.farServer()}}).paused()
+	began := time.Now()
+	p := r.start("", job{Mount: dir, Command: Command{Path: "/data"}}).paused()
+	r.Cleanup(func() { unix.Unmount(dir, unix.MNT_DETACH); p.kill() })
+	if time.Since(began) >= mount.TaskWait {
+		r.Skip("the machine is so busy that the mount may have given up on the task")
+	}
 	task.exits(0)
 	r.has("/run", "copy=1")
 }

@@ -21,7 +21,7 @@ import (
 const (
 	mountFlags = unix.MS_NOSUID | unix.MS_NODEV
 	// viewSource is what the table of mounts shows as the device of a task's own.
-	viewSource = "coppice-run"
+	viewSource = mount.ViewSource
 )
 
 // view is what a command sees: a pinned mount of the whole tree, with an overlay on the task's directory.
