@@ -836,6 +836,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Waits, refusals and cost**
 
+- [Many locks kept a run from being removed](many-locks-kept-a-run-from-being-removed.md)
+- [A waiter for a removed lock file lost its other locks](a-waiter-for-a-removed-lock-file-lost-its-other-locks.md)
 - [The unsaved bytes of many files passed the bound on memory](unsaved-bytes-of-many-files-passed-the-bound.md)
 - [The disk cache dropped a chunk with room free](the-disk-cache-dropped-a-chunk-with-room-free.md)
 - [Open inputs used up a token's leases](open-inputs-used-up-the-leases.md)
@@ -1060,6 +1062,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Waits, refusals and cost**
 
+- [A task failed on a late mount that had said it was ready](a-task-failed-on-a-late-mount-that-was-ready.md)
 - [The console compared only a token's first directory with a name](the-console-compared-only-a-tokens-first-directory.md)
 - [Tasks that only queried a database conflicted](tasks-that-only-query-a-database-conflict.md)
 - [`sync` took a running S3 upload for files](sync-took-an-s3-upload-for-files.md)
