@@ -14,7 +14,7 @@ func syncCommand() *cobra.Command {
 		Short: "Make a directory like another, copying only what differs",
 		Long: `Make PATH hold what LOCAL holds or, with --get, the reverse. Only files that differ are copied, each whole
 or not at all. So after an interruption, run it again. In the tree, what is replaced or deleted goes to the trash.
-On the local disk it is gone for good. A file that is put into PATH while the sync runs is not replaced: the sync fails.
+On the local disk it is gone for good. A different file that is put into PATH while the sync runs is not replaced: the sync fails.
 
 Files of one size and mtime are compared byte by byte, unless an earlier sync left them equal and neither has changed
 or moved since. That is remembered in coppice/sync, in the user's cache directory.

@@ -12,6 +12,6 @@
 
 **Fix.** `sync --delete` looks for arrivals first and always, and compares with that very version. Every sync guards each replacement by the version that it compared with, and replaces nothing at a name that was free. Locally it removes the entries that it saw, if they are unchanged, and then the empty directories.
 
-The price: a sync fails with exit 5 if another client puts one of its files meanwhile, and `sync --delete` refuses for a minute after a move even if it would delete nothing.
+The price: a sync fails with exit 5 if another client puts other bytes at one of its names meanwhile, and `sync --delete` refuses for a minute after a move even if it would delete nothing.
 
 **Test.** `TestASyncReplacesNoResultThatItHasNotSeen` and `TestAFetchDeletesNoLocalFileThatItHasNotSeen`.

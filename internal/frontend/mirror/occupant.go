@@ -100,3 +100,17 @@ func explainTaken(err error) error {
 	}
 	return err
 }
+
+// wasOvertaken reports whether a pass has failed because another client has put one of its files since it looked.
+func (s *syncing) wasOvertaken(ctx context.Context, failure error) bool {
+	if !errors.Is(failure, client.ErrConflict) || s.refused || s.top.tree.Version == 0 {
+		return false
+	}
+	now, err := s.Client.Shallow().Stat(ctx, api.AsError(failure).GetPath())
+	return err == nil && !now.IsDir() && now.Changed > s.top.tree.Version
+}
+
+// isNewerThanFirstLook reports whether a later pass has found an entry in the tree that the first did not see.
+func (s *syncing) isNewerThanFirstLook(p pair) bool {
+	return s.first != 0 && p.tree.Entry != nil && unchangedSince(p.tree) > s.first
+}

@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,7 +34,9 @@ type Syncer struct {
 type syncing struct {
 	Syncer
 	local, tree string
-	up          bool // The tree is the destination.
+	up          bool   // The tree is the destination.
+	first       uint64 // In a later pass, the first has looked at this version. Nothing newer may be replaced or removed.
+	refused     bool   // This pass has met such a file.
 	top         pair
 	left        leftOut
 	user        user
@@ -44,7 +47,15 @@ type syncing struct {
 // Put makes a directory of the tree like a local one.
 func (s Syncer) Put(ctx context.Context, local, to string) error {
 	s.View = s.Client.View
-	return (&syncing{Syncer: s, local: local, tree: to, up: true}).run(ctx)
+	// Another sync of the same source may put a file first. A second pass leaves that alone, and copies the rest.
+	for first := uint64(0); ; {
+		pass := &syncing{Syncer: s, local: local, tree: to, up: true, first: first}
+		err := pass.run(ctx)
+		if !pass.wasOvertaken(ctx, err) {
+			return err
+		}
+		first = cmp.Or(first, pass.top.tree.Version)
+	}
 }
 
 // Get makes a local directory like one version of one in the tree.
@@ -66,7 +77,7 @@ func (s *syncing) run(ctx context.Context) error {
 	defer release()
 	s.View = view
 	s.Progress.done(0, s.top.tree.Version)
-	if s.Delete {
+	if s.Delete && s.first == 0 {
 		if err := s.deleteExtras(ctx); err != nil {
 			return err
 		}
@@ -98,7 +109,7 @@ func (s *syncing) look(ctx context.Context) (err error) {
 	if s.top.local, err = os.Stat(s.local); err != nil && (s.up || !os.IsNotExist(err) || s.local == "") {
 		return err
 	}
-	if s.up && s.Delete && !s.Force { // The comparison may outlast the minute in which an arrival counts.
+	if s.up && s.Delete && !s.Force && s.first == 0 { // The comparison may outlast the minute in which an arrival counts.
 		reviewed, err := s.Client.Review(ctx, s.tree)
 		if err != nil && !errors.Is(err, client.ErrNotFound) {
 			return err
@@ -184,6 +195,9 @@ func (s *syncing) put(ctx context.Context) error {
 		return s.eachOfTheSource(w.stopped, func(p pair, m *modes) error {
 			to, seen := s.destination(p.name), s.top.tree.Version
 			switch {
+			case !p.same && s.isNewerThanFirstLook(p):
+				s.refused = true
+				return errChangedSinceSeen(to)
 			case !p.same:
 				local := narrowed{FileInfo: p.local, perm: permOf(p.local) &^ s.shutInTree(p, p.shields.all)}
 				return w.visit(filepath.Join(s.local, p.name), to, local, s.ruleFor(p), s.occupantOf(p, token))

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 
 	"github.com/coppicefs/coppice/api"
@@ -32,10 +33,10 @@ func TestASyncReplacesNoResultThatItHasNotSeen(t *testing.T) {
 			Put(top+"-result", []byte("result"), client.PutOptions{}).Commit(ctx)
 		ok(t, err)
 		ok(t, os.WriteFile(filepath.Join(local, "old"), make([]byte, c.size), 0o600))
-		publish := func() {
+		publish := sync.OnceFunc(func() {
 			_, err := tree.Move(ctx, top+"-result", top+"/"+c.name, client.MoveOptions{Replace: true})
 			ok(t, err)
-		}
+		})
 		syncer := mirror.Syncer{Client: tree, Delete: c.delete, Progress: new(mirror.Progress)}
 		syncer.Tell = func(_, path string) {
 			if !c.before && path == top+"/"+c.name {
@@ -140,5 +141,21 @@ func TestASyncWithoutTheRightToDeleteOverwritesAFileThatGrew(t *testing.T) {
 		}
 		syncer.Tell = func(_, path string) { t.Errorf("%s was copied again", path) }
 		ok(t, syncer.Put(ctx, local, "/run"))
+	}
+}
+
+func TestASyncGoesOnAfterAnotherOfTheSameSourceHasComeFirst(t *testing.T) {
+	tree, ctx, local := servertest.Start(t, 1).Client(), t.Context(), t.TempDir()
+	for _, size := range []int{1, 100_000} { // The second round replaces the files of the first.
+		for _, name := range []string{"a", "b"} {
+			ok(t, os.WriteFile(filepath.Join(local, name), make([]byte, size), 0o600))
+		}
+		other := mirror.Syncer{Client: tree, Tell: func(_, _ string) {}, Progress: new(mirror.Progress)}
+		overtake := sync.OnceFunc(func() { ok(t, other.Put(ctx, local, "/reference")) })
+		syncer := mirror.Syncer{Client: tree, Delete: true, Tell: func(_, _ string) { overtake() }, Progress: new(mirror.Progress)}
+		ok(t, syncer.Put(ctx, local, "/reference"))
+		if top, err := tree.Stat(ctx, "/reference"); err != nil || top.Size != uint64(2*size) {
+			t.Errorf("the tree has %d bytes: %v", top.GetSize(), err)
+		}
 	}
 }
