@@ -128,6 +128,7 @@ func TestMvToAnotherFileSystemLeavesWhatIsMovedInBehindItsCopy(t *testing.T) {
 }
 
 func TestProgramsRemoveTheArrivalsThatTheyMeanTo(t *testing.T) {
+	const stamp = "run/z/out/.snakemake_timestamp"
 	r := newLoneRig(t)
 	m := r.mount(Config{})
 	for name, story := range map[string]string{
@@ -174,8 +175,10 @@ func TestProgramsRemoveTheArrivalsThatTheyMeanTo(t *testing.T) {
 		"a copy by another thread":        "list run/a; aside run/a/first; aside run/a/second; move result run/a/new; list run/a; busy run/a/new",
 		"a copy that passes one over":     "write run/a/third; list run/a; read run/a/first; read run/a/second; move result run/a/new; list run/a; busy run/a/new",
 		"an output that it has touched":   "remove run/a/first; move result run/z/new; touch run/z/new; remove run/z/new",
-		"a directory that it has stamped": "remove run/a/first; move rerun run/z/out; write run/z/out/stamp; touch run/z/out/stamp; clear run/z/out",
-		"an arrival after a stamp":        "remove run/a/first; move rerun run/z/out; touch run/z/out; move result run/z/out/new; list run/z/out; busy run/z/out/new",
+		"a directory that it has stamped": "remove run/a/first; move rerun run/z/out; write " + stamp + "; touch " + stamp + "; clear run/z/out",
+		"a run that it has marked":        "remove run/a/first; move rerun/a run/in; write run/in/mark; touch run/in/mark; list run/in; busy run/in/second",
+		"a run that it has touched":       "remove run/a/first; move rerun/a run/in; touch run/in; list run/in; busy run/in/second",
+		"an arrival after a stamp":        "remove run/a/first; move rerun run/z/out; write " + stamp + "; touch " + stamp + "; move result run/z/out/new; list run/z/out; busy run/z/out/new",
 		"a sync that copies times":        "remove run/a/first; move rerun/a run/z/in; date run/z/in; date run/z/in/second; list run/z/in; busy run/z/in/second",
 		"a task that it has made":         "clear run/a; mkdir run/task; move result run/task/new; clear run/task",
 		"a queue beside a refusal":        "list run/z; move result run/z/old; busy run/z/old; move rerun run/a/job; clear run/a",

@@ -77,4 +77,10 @@ func TestAClientThatComparesSumsSeesAChangeOfTheSameSize(t *testing.T) {
 		t.Errorf("a large file's sum has gone from %q to %q", before, after)
 	}
 	r.expect("what other clients get", fmt.Sprint(must(r.head("verdict")).Metadata), "map[]")
+
+	// To modify a file, or copy it in parts, s3cmd sends back what its HEAD has given.
+	must(r.CopyObject(r.ctx(), &s3.CopyObjectInput{
+		Bucket: bucket, Key: new("copy"), CopySource: new("runs/verdict"), MetadataDirective: "REPLACE", Metadata: map[string]string{"s3cmd-attrs": after},
+	}))
+	r.expect("a copy's metadata", fmt.Sprint(must(r.head("copy")).Metadata), "map[]")
 }

@@ -22,8 +22,12 @@ import (
 	"github.com/coppicefs/coppice/api"
 )
 
-// maxSummed is the size of the largest file that a HEAD may read.
-const maxSummed = 1 << 20
+const (
+	// maxSummed is the size of the largest file that a HEAD may read.
+	maxSummed = 1 << 20
+	// s3cmdAttrs is the metadata in which s3cmd looks for a sum, and unknownSum begins a value that stands in for one.
+	s3cmdAttrs, unknownSum = "s3cmd-attrs", "md5:unknown"
+)
 
 // excerpt is the bytes of an object that a request asks for.
 type excerpt struct {
@@ -35,7 +39,7 @@ type excerpt struct {
 func (c *call) headObject(ctx context.Context, in *s3.HeadObjectInput) (*s3.HeadObjectOutput, error) {
 	head, e, err := c.describe(ctx, in)
 	if err == nil && len(c.http.UserAgent()) == 0 && e.object.label[fieldETag] == "" && len(head.Metadata) == 0 {
-		head.Metadata = map[string]string{"s3cmd-attrs": "md5:" + c.sumFor(ctx, e)}
+		head.Metadata = map[string]string{s3cmdAttrs: c.sumFor(ctx, e)}
 	}
 	return head, err
 }
@@ -44,7 +48,7 @@ func (c *call) headObject(ctx context.Context, in *s3.HeadObjectInput) (*s3.Head
 // by a HEAD, and without one its sync takes any two files of one size to be the same.
 // A file that is large, or cannot be read, gets a sum that matches no other.
 func (c *call) sumFor(ctx context.Context, e excerpt) string {
-	unknown := "unknown" + strings.Trim(strings.ReplaceAll(e.object.etag, "-", ""), `"`)
+	unknown := unknownSum + strings.Trim(strings.ReplaceAll(e.object.etag, "-", ""), `"`)
 	if e.object.size() > maxSummed {
 		return unknown
 	}
@@ -58,7 +62,7 @@ func (c *call) sumFor(ctx context.Context, e excerpt) string {
 	if _, err := io.Copy(sum, body); err != nil {
 		return unknown
 	}
-	return hex.EncodeToString(sum.Sum(nil))
+	return "md5:" + hex.EncodeToString(sum.Sum(nil))
 }
 
 func (c *call) getObject(ctx context.Context, in *s3.GetObjectInput) (*s3.GetObjectOutput, error) {

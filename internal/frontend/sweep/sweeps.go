@@ -10,7 +10,7 @@ package sweep
 // A sweep begins with its first removal, or with the listing that a walk or a copy began with. It ends with a pause of
 // a minute, once it is done with what it had listed. Nothing else ends it: no listing, no rename, and no lack of room.
 //
-// It does not reach into a directory that its own job has made since, which no mere delete does.
+// It reaches into a directory that its own job has made since only once the job works through a listing that shows that.
 // It may take the next arrival in a queue, which is a directory into which all that it has taken had been moved.
 // And a new command that goes over its job's work again, as a repeated rsync does, is a new delete.
 
@@ -91,8 +91,9 @@ func (s *state) ifLasting(w sweep) sweep {
 type part struct {
 	sweep
 	key    sweepKey
-	levels int  // The sweep guards so many steps, from the target upwards.
-	beyond bool // The target is in a directory that the job has made since the sweep began.
+	levels int    // The sweep guards so many steps, from the target upwards.
+	from   uint64 // The target is in a directory that the job has made since the sweep began, which took that in after this version.
+	beyond bool   // It has not taken that in.
 }
 
 // findParts runs under the memory's mutex, and puts the thread's own first. A listing has shown the target in a version, unless that is 0.
@@ -125,8 +126,27 @@ func (r *Removal) findParts(own *remover, listedIn uint64) {
 	}
 	for i := range r.parts {
 		p := &r.parts[i]
-		p.beyond = slices.ContainsFunc(made, func(level int) bool { return level < p.levels && r.Steps[level].Attached > p.Since })
+		for _, level := range made {
+			if level < p.levels && r.Steps[level].Attached > p.Since {
+				since := r.workedSince(level)
+				p.from, p.beyond = max(p.from, since), p.beyond || since == 0
+			}
+		}
 	}
+}
+
+// workedSince returns the version after which the remover began to work through a listing that shows the step at a level, or 0.
+func (r *Removal) workedSince(level int) (since uint64) {
+	for _, v := range r.views {
+		if !v.hasNamed(level) {
+			continue
+		}
+		since = earliest(since, v.Since)
+		if v.Again > r.Steps[level].Attached {
+			since = earliest(since, v.Again-1)
+		}
+	}
+	return since
 }
 
 // ifAbove returns the version of a listing for the sweeps above its directory. That directory's own ends with any pause,
@@ -204,6 +224,7 @@ func (r *Removal) guardSweep(p part) error {
 	if p.Since == 0 || p.beyond {
 		return nil
 	}
+	p.Since = max(p.Since, p.from)
 	if lastMove(r.Steps) > p.Since {
 		p.Since = max(p.Since, r.begunAnew(p))
 	}
