@@ -273,6 +273,69 @@ func (s full) Put(ctx context.Context, key string, data []byte) error {
 	return limited(s).Put(ctx, key, data)
 }
 
+func TestARestoreNeverHarmsOneThatWasOnlySlow(t *testing.T) {
+	for name, firstHasEnded := range map[string]bool{"the first is copying": false, "the first has yet to start the servers": true} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				w, vault, store := start(t, hostile(), commitlog.NewRoot()), hostile(), hostile()
+				w.fill("/a")
+				first, _, err := w.take(vault)
+				w.must(err)
+				paths := w.Paths()
+				w.fill("/b")
+				Checkpoint()
+				second, _, err := w.take(vault)
+				w.must(err)
+
+				// begin returns once a restore is copying. What it returns lets that end.
+				begin := func(m *backup.Manifest) (end func() (commitlog.Root, error)) {
+					held, resumed, ended := make(chan struct{}), make(chan struct{}), make(chan error)
+					tell := sync.OnceFunc(func() { close(held) })
+					var root commitlog.Root
+					go func() {
+						var err error
+						_, root, err = backup.NewCopier(heldReader{vault, func() { tell(); <-resumed }}, store).RestoreKept(t.Context(), m, true)
+						ended <- err
+					}()
+					<-held
+					return func() (commitlog.Root, error) {
+						Pass(time.Minute)
+						close(resumed)
+						err := <-ended
+						return root, err
+					}
+				}
+				endFirst := begin(first)
+				if !firstHasEnded {
+					endSecond := begin(second)
+					if _, err := endFirst(); !errors.Is(err, api.Code_EXISTS) {
+						t.Errorf("the restore that was taken over gives %v", err)
+					}
+					root, err := endSecond()
+					w.must(err)
+					start(t, store, root).wantSound(w.Paths())
+					return
+				}
+				root, err := endFirst()
+				w.must(err)
+				endSecond := begin(second)
+				live := start(t, store, root)
+				live.wantSound(paths)
+				if _, err := endSecond(); !errors.Is(err, api.Code_EXISTS) {
+					t.Errorf("the restore into a live tree gives %v", err)
+				}
+				Pass(time.Minute)
+				rival, err := commitlog.DecodeRoot(second.Root)
+				w.must(err)
+				if !has(t, store, root.Tree.Pack(root.Head.Pack())) || has(t, store, backup.RestoredMarker(root.Tree, rival.Head.Epoch.Nonce)) {
+					t.Error("it has deleted the tree's first commit, or left a marker that stops a recovery")
+				}
+				live.wantSound(paths)
+			})
+		})
+	}
+}
+
 func TestAFollowerThatStartsInAFullPlacePrunesIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w, vault := start(t, hostile(), commitlog.NewRoot()), hostile()

@@ -255,7 +255,10 @@ func (c *Copier) Restore(ctx context.Context, m *Manifest) (commitlog.Root, erro
 			return commitlog.Root{}, err
 		}
 	}
-	if err := c.dropEarlierClaims(ctx); err != nil {
+	if err := c.dropEarlierClaims(ctx, root); err != nil {
+		return commitlog.Root{}, err
+	}
+	if err := c.wantNotTakenOver(ctx); err != nil {
 		return commitlog.Root{}, err
 	}
 	return c.resume(ctx, root)

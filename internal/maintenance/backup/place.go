@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
@@ -109,12 +110,10 @@ func (c *Copier) claimForRestore(ctx context.Context, m *Manifest, root commitlo
 	}
 	for _, prefix := range []string{restoredPrefix, block.AllLogs} {
 		key, err := c.stranger(ctx, prefix, func(key string) bool {
-			_, claimed := ours[key]
-			if !claimed && takesOver && isLeftByRestore(root, key) {
-				ours[key] = false
-				return true
+			if !c.hasClaimed(key) && (resumes(root, key) || takesOver && isLeftByRestore(root, key)) {
+				ours[key] = !takesOver
 			}
-			return claimed || resumes(root, key)
+			return c.hasClaimed(key)
 		})
 		if err != nil {
 			return err
@@ -178,14 +177,48 @@ func isLeftByRestore(root commitlog.Root, key string) bool {
 	return strings.HasPrefix(key, RestoredPrefix(root.Tree))
 }
 
+func (c *Copier) hasClaimed(key string) bool {
+	_, claimed := c.claimed[key]
+	return claimed
+}
+
+// wantNotTakenOver fails if the restore of another backup has begun since this one did. That will delete this one's commits.
+func (c *Copier) wantNotTakenOver(ctx context.Context) error {
+	key, err := c.stranger(ctx, restoredPrefix, c.hasClaimed)
+	if key != "" {
+		return api.Errorf(api.Code_EXISTS, "", "the restore of another backup has taken --store over: let that end, or run it again")
+	}
+	return err
+}
+
+// wantEarlierRunsDead fails if one that this restore has taken over from was only slow, and has missed its marker.
+// The marker is then removed, since it would make a recovery refuse that run's tree.
+func (c *Copier) wantEarlierRunsDead(ctx context.Context, marker string) error {
+	if !retry.Sleep(ctx, c.Settle) {
+		return ctx.Err()
+	}
+	key, err := c.stranger(ctx, block.AllLogs, c.hasClaimed)
+	if key == "" {
+		return err
+	}
+	refusal := api.Errorf(api.Code_EXISTS, "", "another restore has written %s meanwhile: see whether 'coppice status' shows the tree", key)
+	return errors.Join(refusal, patient(c.to).Delete(ctx, marker))
+}
+
 // dropEarlierClaims deletes the markers and commits that only the restore of an earlier backup has needed.
 // Its packs and chunks are left to the collector.
-func (c *Copier) dropEarlierClaims(ctx context.Context) error {
+func (c *Copier) dropEarlierClaims(ctx context.Context, root commitlog.Root) error {
 	var keys []string
 	for key, needed := range c.claimed {
 		if !needed {
 			keys = append(keys, key)
 		}
+	}
+	if len(keys) == 0 {
+		return nil
+	}
+	if err := c.wantEarlierRunsDead(ctx, RestoredMarker(root.Tree, root.Head.Epoch.Nonce)); err != nil {
+		return err
 	}
 	for batch := range slices.Chunk(keys, deleteBatch) {
 		if err := patient(c.to).Delete(ctx, batch...); err != nil {
