@@ -191,18 +191,20 @@ func (c *Copier) wantNotTakenOver(ctx context.Context) error {
 	return err
 }
 
-// wantEarlierRunsDead fails if one that this restore has taken over from was only slow, and has missed its marker.
+// wantEarlierRunsDead fails if one that this restore has taken over from was only slow, and has ended without seeing its marker.
 // The marker is then removed, since it would make a recovery refuse that run's tree.
-func (c *Copier) wantEarlierRunsDead(ctx context.Context, marker string) error {
+func (c *Copier) wantEarlierRunsDead(ctx context.Context, root commitlog.Root) error {
 	if !retry.Sleep(ctx, c.Settle) {
 		return ctx.Err()
 	}
-	key, err := c.stranger(ctx, block.AllLogs, c.hasClaimed)
+	key, err := c.stranger(ctx, block.AllLogs, func(key string) bool {
+		return c.hasClaimed(key) || isLeftByRestore(root, key) && !resumes(root, key) // It may have copied more, and then failed.
+	})
 	if key == "" {
 		return err
 	}
 	refusal := api.Errorf(api.Code_EXISTS, "", "another restore has written %s meanwhile: see whether 'coppice status' shows the tree", key)
-	return errors.Join(refusal, patient(c.to).Delete(ctx, marker))
+	return errors.Join(refusal, patient(c.to).Delete(ctx, RestoredMarker(root.Tree, root.Head.Epoch.Nonce)))
 }
 
 // dropEarlierClaims deletes the markers and commits that only the restore of an earlier backup has needed.
@@ -217,7 +219,7 @@ func (c *Copier) dropEarlierClaims(ctx context.Context, root commitlog.Root) err
 	if len(keys) == 0 {
 		return nil
 	}
-	if err := c.wantEarlierRunsDead(ctx, RestoredMarker(root.Tree, root.Head.Epoch.Nonce)); err != nil {
+	if err := c.wantEarlierRunsDead(ctx, root); err != nil {
 		return err
 	}
 	for batch := range slices.Chunk(keys, deleteBatch) {
