@@ -1065,6 +1065,7 @@ type Schedule struct {
 	BehindSinceMs int64                  `protobuf:"varint,11,opt,name=behind_since_ms,json=behindSinceMs" json:"behind_since_ms,omitempty"` // since when every collection has left garbage for lack of time; 0 if the last did not
 	Discards      uint64                 `protobuf:"varint,12,opt,name=discards" json:"discards,omitempty"`                                  // so many items had ever been discarded from the trash at the horizon
 	DiscardedBy   uint64                 `protobuf:"varint,13,opt,name=discarded_by,json=discardedBy" json:"discarded_by,omitempty"`         // and so many already at this checkpoint
+	BytesUntil    uint64                 `protobuf:"varint,14,opt,name=bytes_until,json=bytesUntil" json:"bytes_until,omitempty"`            // the catalog's packs from before this version may have bytes of a file
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1158,6 +1159,13 @@ func (x *Schedule) GetDiscards() uint64 {
 func (x *Schedule) GetDiscardedBy() uint64 {
 	if x != nil {
 		return x.DiscardedBy
+	}
+	return 0
+}
+
+func (x *Schedule) GetBytesUntil() uint64 {
+	if x != nil {
+		return x.BytesUntil
 	}
 	return 0
 }
@@ -1814,7 +1822,7 @@ const file_internal_core_catalog_catalog_proto_rawDesc = "" +
 	"\n" +
 	"expires_ms\x18\x02 \x01(\x03R\texpiresMs\x12\x1f\n" +
 	"\vdowntime_ms\x18\t \x01(\x04R\n" +
-	"downtimeMs\"\xc7\x02\n" +
+	"downtimeMs\"\xe8\x02\n" +
 	"\bSchedule\x12\x18\n" +
 	"\ahorizon\x18\x02 \x01(\x04R\ahorizon\x12#\n" +
 	"\rcatalog_since\x18\x03 \x01(\x04R\fcatalogSince\x12\x14\n" +
@@ -1828,7 +1836,9 @@ const file_internal_core_catalog_catalog_proto_rawDesc = "" +
 	"unfinished\x12&\n" +
 	"\x0fbehind_since_ms\x18\v \x01(\x03R\rbehindSinceMs\x12\x1a\n" +
 	"\bdiscards\x18\f \x01(\x04R\bdiscards\x12!\n" +
-	"\fdiscarded_by\x18\r \x01(\x04R\vdiscardedByJ\x04\b\x01\x10\x02J\x04\b\x05\x10\tJ\x04\b\x14\x10\x15J\x04\b\x15\x10\x16J\x04\b\x1e\x10\x1f\"\x90\x05\n" +
+	"\fdiscarded_by\x18\r \x01(\x04R\vdiscardedBy\x12\x1f\n" +
+	"\vbytes_until\x18\x0e \x01(\x04R\n" +
+	"bytesUntilJ\x04\b\x01\x10\x02J\x04\b\x05\x10\tJ\x04\b\x14\x10\x15J\x04\b\x15\x10\x16J\x04\b\x1e\x10\x1f\"\x90\x05\n" +
 	"\x06Counts\x12\x14\n" +
 	"\x05begun\x18\x01 \x01(\x04R\x05begun\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\fR\x04root\x12\x14\n" +

@@ -45,6 +45,7 @@ type collection struct {
 	forgotten uint64 // A scratch table no longer has the counts from this number on.
 
 	discardedBy uint64 // No version from this checkpoint on has what was discarded before the horizon.
+	bytesUntil  uint64 // The catalog's packs from before this version may have bytes of a file.
 
 	nursery    uint64 // No collection has judged the packs from this number on.
 	unfinished bool   // Some packs are to be judged again by the next collection.
@@ -131,6 +132,7 @@ func (c *collection) collect(ctx context.Context, limit uint64) error {
 	if err != nil {
 		return err
 	}
+	c.bytesUntil = last.GetBytesUntil()
 	c.report.Horizon = k.horizon.Number
 	c.nursery = last.GetHorizon() + 1
 	c.packCursor = cmp.Or(c.packCursor, last.GetPackCursor()) // This server may be new to the work.

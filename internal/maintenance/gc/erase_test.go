@@ -298,3 +298,30 @@ func eraseAtRandom(w *world) {
 	}
 	w.readsBack(w.snapshot())
 }
+
+func TestAnAuditNamesTheCatalogIfAnEarlierReleasePutBytesThere(t *testing.T) {
+	inWorld(t, func(w *world) {
+		secret := w.noise(40)
+		_, upload := w.upload("/key", time.Minute)
+		tail := &api.Patch{Path: "/key", Edits: []*api.Edit{{Append: true, Content: &api.Edit_Data{Data: secret}}}}
+		w.do(upload, &api.Op{Op: &api.Op_Patch{Patch: tail}})
+		id := catalog.ChangeKey(w.do(remove("/key")), 0)
+		w.must(w.untrash(id, "")) // Unlike a server of this release, it leaves the bytes in the entry.
+		w.age()
+		w.destroy("/key")
+		for round := 0; ; round++ {
+			w.age()
+			keptBy := w.audit()
+			if keptBy == "" {
+				break
+			}
+			if round == 10 {
+				t.Fatalf("the audit still names %s", keptBy)
+			}
+		}
+		w.age()
+		if n := w.holders(secret); n != 0 {
+			t.Errorf("the audit names nothing, and %d objects have the bytes", n)
+		}
+	})
+}

@@ -16,6 +16,8 @@ import (
 
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/catalog"
+	"github.com/coppicefs/coppice/internal/core/counts"
+	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 )
 
@@ -72,6 +74,9 @@ func (c *collection) reportUnerased(ctx context.Context, k *kept) error {
 	if from := c.table.Row.GetChunksKnownFrom(); from > 0 {
 		c.noteKeptBy("held version %d, whose commits cannot be read: run 'coppice fsck'", from-1)
 	}
+	if k.horizon.CatalogSince < c.bytesUntil {
+		c.noteKeptBy("the catalog's older packs, which have a few bytes of a restored file: let the history pass again")
+	}
 	if err := c.reportWriteLeases(k); err != nil {
 		return err
 	}
@@ -83,6 +88,17 @@ func (c *collection) reportUnerased(ctx context.Context, k *kept) error {
 		}
 	}
 	return c.reportNamedTrees(ctx, k)
+}
+
+// holdsBytes reports whether the entry of a row may have bytes of its file. Earlier releases left such rows for restores.
+func holdsBytes(e *namespace.Entry) bool {
+	if e == nil {
+		return false
+	}
+	var refs counts.References
+	refs.AddEntry(e)
+	ownsBytes := e.Size > 0 && (e.Form == namespace.Small || e.Form == namespace.Large)
+	return ownsBytes && len(refs) == 0 || e.HasBytesBesideAChunk()
 }
 
 // reportWriteLeases names the uploads under which nothing can be freed yet.
