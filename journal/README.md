@@ -186,6 +186,7 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 
 **Evidence**
 
+- [review-of-changed-checks-upkeep.md](review-of-changed-checks-upkeep.md): an independent review of the changed checks of collection, backups and restores
 - [review-of-changed-checks-tasks.md](review-of-changed-checks-tasks.md): an independent review of the changed checks of tasks and groups
 - [review-of-changed-checks-sdk.md](review-of-changed-checks-sdk.md): an independent review of the SDK's changed checks
 - [torture.md](torture.md), [simulation.md](simulation.md), [separate-machines.md](separate-machines.md): faults, and how the answers are checked

@@ -7,6 +7,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Lost data**
 
+- [A marker excused a run that had been swapped in](a-marker-excused-a-swapped-run.md)
+- [A loop took a move into a directory that its job had made](a-loop-took-a-move-into-a-directory-that-it-had-made.md)
 - [`rm -rf runs/41 runs/42` took a whole run that arrived as the second](rm-of-two-runs-took-the-second-as-it-arrived.md)
 - [One mount had two copies of an open file](one-mount-had-two-copies-of-an-open-file.md)
 - [On a mount in a container, anybody's read lifted a delete's guard](an-unnamed-read-lifted-an-unnamed-deletes-guard.md)
@@ -394,6 +396,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Wrong answers**
 
+- [s3cmd stored the stand-in for a sum](s3cmd-stored-the-stand-in-for-a-sum.md)
 - [A batch delete passed over the elements that it did not know](s3-batch-delete-passed-over-an-element.md)
 - [S3 compared a list of ETags as one tag](s3-compared-a-list-of-tags-as-one.md)
 - [A completion passed over a part, and a change of tags over a tag](s3-complete-passed-over-a-part.md)
@@ -449,6 +452,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Lost data**
 
+- [A second restore deleted the commits of a live tree](a-second-restore-deleted-a-live-trees-commits.md)
 - [A follower kept no hourly or daily backups of a damaged tree](a-follower-kept-no-hourly-backups-of-a-damaged-tree.md)
 - [A rehearsed restore pushed out the backups of the real one](trial-restore-pushes-out-the-real-backups.md)
 - [`backup get` stopped at a lost block of a directory](backup-get-stops-at-a-lost-block.md)
@@ -542,6 +546,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Wrong answers**
 
+- [An audit passed over the rows of an earlier release](an-audit-passed-over-an-earlier-releases-rows.md)
 - [An item that was older than the history was not erased](an-old-item-was-not-erased.md)
 - [An audit exited with 0 while discarded bytes stayed](an-audit-passed-over-unerased-bytes.md)
 - [An erased tiny file stayed in the catalog's packs](a-tiny-file-stayed-in-the-catalog.md)
@@ -1062,6 +1067,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Waits, refusals and cost**
 
+- [Overlapping syncs of one source all failed](overlapping-syncs-of-one-source-all-failed.md)
 - [A task failed on a late mount that had said it was ready](a-task-failed-on-a-late-mount-that-was-ready.md)
 - [The console compared only a token's first directory with a name](the-console-compared-only-a-tokens-first-directory.md)
 - [Tasks that only queried a database conflicted](tasks-that-only-query-a-database-conflict.md)
