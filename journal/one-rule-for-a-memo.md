@@ -33,7 +33,7 @@ A ballot that admits a node voids its memo even if no group follows. So a coordi
 After a change of members the old ones hear of no admission. So the quorum is of the newest members and of any successors, as for a group, and has one of the newest group in it.
 At first a promise for a change voided every memo, which left a crash during the replacement of a dead member stuck. This part is argued and simulated, and is not in the model.
 
-A node of an earlier release notes nothing, so each of its ballots counts as admitting anybody, which is the old rule. Nothing in the bucket has changed.
+A node of an earlier release notes nothing, so each of its ballots counts as admitting anybody, which is the old rule. Nor does its word as a holder count, since it may have dropped a note. Nothing in the bucket has changed.
 
 ## What safety forbids
 
@@ -45,7 +45,8 @@ Only the bucket could tell, and that rests on the store's delay, which no vote m
 
 **A clean stop, after which the member loses both its memo and a holder** (`-DRECLAIM_FROM_ONE`). If one holder were enough to reclaim the record, and the other enough to void it, both could happen.
 So it is one or the other. Before, the record needed one chosen holder, and a death of the other member was survived with or without a restart of the machine. Now either death is survived, but only without one.
-That is the price: half of the deaths during another member's reboot used to need no operator, and now all do. A member that was already down before the stop costs nothing, as before.
+That is the price: half of the deaths during another member's reboot used to need no operator, and now all do.
+So does a holder's disk that fails or hangs then, since the release must be noted; that used to cost nothing. A member that was already down before the stop costs nothing, as before.
 
 **A clean stop whose holders have all gone** (`-DVOID_ANYWHERE`). C is down, B stops and leaves its record with A, and A dies. To B's memo and C, that looks the same as B having reclaimed the record elsewhere and written with A.
 

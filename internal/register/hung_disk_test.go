@@ -158,3 +158,20 @@ func TestAHungDiskKeepsNoRestartedMemberOut(t *testing.T) {
 		}
 	}
 }
+
+// The holder's note takes longer than any call for the record waits.
+func TestAHolderWithASlowDiskGivesARecordBack(t *testing.T) {
+	play(t, 3, func(s *scenario) {
+		s.Crash("c")
+		s.wantServing("a", "b")
+		s.stopCleanly("b")
+		s.Disk("a").SetLatency(3 * time.Second)
+		s.Boot("b")
+		s.pass(20 * time.Second)
+		s.Disk("a").SetLatency(time.Millisecond)
+		if s.leader("b") == "" {
+			t.Error("b has not rejoined")
+		}
+		s.wantServing("a", "b")
+	})
+}

@@ -100,7 +100,11 @@ func (n *Node) recall(ctx context.Context, r roll) {
 			return n.peers.describeOne(ctx, holder)
 		}, nil)
 		maps.Copy(r, voided)
-		if len(r.witnesses(n.address).able(voided.addresses())) == 0 || !r.bearsOut(n.address) {
+		sure := r.witnesses(n.address).able(voided.addresses()).any(func(holder *pb.Report) bool {
+			// One that has gone back to an earlier release since has lost its notes.
+			return admissionsOf(holder.GetRecord()).GetAnybody() < tip.GetBallot()
+		})
+		if !sure || !r.bearsOut(n.address) {
 			return
 		}
 	}

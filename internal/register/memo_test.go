@@ -1,14 +1,18 @@
 package register_test
 
 import (
+	"crypto/sha256"
 	"path"
 	"sync"
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/lab/known"
 	"github.com/coppicefs/coppice/internal/register"
+	pb "github.com/coppicefs/coppice/internal/register/registerpb"
 	"github.com/coppicefs/coppice/internal/register/registertest"
 )
 
@@ -109,29 +113,46 @@ func TestTwoMembersWithTheirMemosServe(t *testing.T) {
 
 // b goes on elsewhere by its final record, and writes with c. Its only holder, a, hears nothing more, and restarts.
 func TestAHolderRemembersThatItHasGivenARecordOut(t *testing.T) {
-	play(t, 3, func(s *scenario) {
-		s.Kill("c")
-		s.restCleanly("b")
-		disk, memo := s.Disk("b").Image(), s.Disk("b").Memo()
-		s.Disk("b").SetMemo(nil)
-		s.Intercept(func(c registertest.Call) {
-			if c.From == "a" || c.To == "a" && path.Base(c.Method) != "Reclaim" {
-				retry.Sleep(s.t.Context(), time.Hour)
-			}
-		})
-		s.Boot("b")
-		s.Boot("c")
-		s.pass(10 * time.Second)
-		s.wantServing("b", "c")
+	for _, wentBack := range []bool{false, true} {
+		play(t, 3, func(s *scenario) {
+			s.Kill("c")
+			s.restCleanly("b")
+			disk, memo := s.Disk("b").Image(), s.Disk("b").Memo()
+			s.Disk("b").SetMemo(nil)
+			s.Intercept(func(c registertest.Call) {
+				if c.From == "a" || c.To == "a" && path.Base(c.Method) != "Reclaim" {
+					retry.Sleep(s.t.Context(), time.Hour)
+				}
+			})
+			s.Boot("b")
+			s.Boot("c")
+			s.pass(10 * time.Second)
+			s.wantServing("b", "c")
 
-		s.Kill("a", "b", "c")
-		s.Intercept(nil)
-		s.Disk("b").Restore(disk)
-		s.Disk("b").SetMemo(memo)
-		s.Boot("a")
-		s.Boot("b")
-		s.wantWaiting("waiting for c", "a", "b")
-	})
+			s.Kill("a", "b", "c")
+			s.Intercept(nil)
+			s.Disk("b").Restore(disk)
+			s.Disk("b").SetMemo(memo)
+			if wentBack {
+				s.dropAdmissions("a")
+			}
+			s.Boot("a")
+			s.Boot("b")
+			s.wantWaiting("waiting for c", "a", "b")
+		})
+	}
+}
+
+// dropAdmissions leaves a stopped member's disk and memo as a run of an earlier release would.
+func (s *scenario) dropAdmissions(address string) {
+	disk, record := s.Disk(address), new(pb.Record)
+	check(s.t, proto.Unmarshal(disk.Image().Record, record))
+	record.Admissions = nil
+	data, err := proto.Marshal(record)
+	check(s.t, err)
+	disk.Restore(&registertest.Image{Record: data, Parcels: disk.Image().Parcels})
+	sum := sha256.Sum256(data)
+	disk.SetMemo(sum[:])
 }
 
 func TestACrashDuringASaveLeavesAMemoThatMatches(t *testing.T) {
@@ -303,6 +324,18 @@ func TestTwoMembersServeAfterAPowerCutOfOne(t *testing.T) {
 		s.Crash("c")
 		s.write("a")
 		s.restartOn("b", s.Disk("b").Image())
+		s.wantServing("a", "b")
+	})
+}
+
+// The other holder alone cannot give b its record, since c alone could let b's memo count: see journal/one-rule-for-a-memo.md.
+func TestTwoMembersServeIfTheThirdFailsDuringAReboot(t *testing.T) {
+	known.Bug(t)
+	play(t, 3, func(s *scenario) {
+		s.write("a")
+		s.stopCleanly("b")
+		s.Disk("c").SetFull(true)
+		s.Boot("b")
 		s.wantServing("a", "b")
 	})
 }

@@ -44,6 +44,7 @@ const retireTries = 10
 type deposit struct {
 	final     *pb.FinalRecord
 	claimedBy uint64 // The incarnation that has been given it; 0 if none has.
+	notedIn   uint64 // The revision that has the note of that.
 }
 
 // Retire ends this incarnation's part in the register, so that the next can rejoin even
@@ -141,10 +142,12 @@ func (n *Node) release(ctx context.Context, request *pb.ReclaimRequest) (*pb.Fin
 		if d.final.GetRecord() == nil || (d.claimedBy != 0 && d.claimedBy != request.GetIncarnation()) {
 			return
 		}
-		d.claimedBy = request.GetIncarnation()
-		n.deposits[request.GetAddress()] = d
-		n.note(admitting(d.final.GetRecord().GetPromised()+1, request.GetAddress()))
-		final, revision = d.final, n.save(n.record.GetIdentity(), n.record.GetPromised(), n.record.GetTip())
+		if d.claimedBy == 0 { // If each repeat made a write of its own, none would outwait a slow disk.
+			n.note(admitting(d.final.GetRecord().GetPromised()+1, request.GetAddress()))
+			d.claimedBy, d.notedIn = request.GetIncarnation(), n.save(n.record.GetIdentity(), n.record.GetPromised(), n.record.GetTip())
+			n.deposits[request.GetAddress()] = d
+		}
+		final, revision = d.final, d.notedIn
 	})
 	return final, n.awaitSaved(ctx, revision)
 }
