@@ -125,6 +125,7 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 
 **Ways in**
 
+- [ci-that-cannot-hang.md](ci-that-cannot-hang.md): cI that cannot hang, and the list of its whole runs
 - [one-open-file.md](one-open-file.md): two open files that reach one content on a mount are made one
 - [locks-by-path.md](locks-by-path.md): an SDK client loses its locks if another removes a file that it has locked
 - [large-displaced-saves.md](large-displaced-saves.md): a displaced save that is too large leaves out what its home has
@@ -186,6 +187,8 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 
 **Evidence**
 
+- [review-of-changed-checks-servers.md](review-of-changed-checks-servers.md): an independent review of the changed checks of the servers and of CI, and of a rolling upgrade
+- [review-of-changed-checks-clients.md](review-of-changed-checks-clients.md): an independent review of the changed checks of Python, walks and undeletes
 - [review-of-changed-checks-upkeep.md](review-of-changed-checks-upkeep.md): an independent review of the changed checks of collection, backups and restores
 - [review-of-changed-checks-tasks.md](review-of-changed-checks-tasks.md): an independent review of the changed checks of tasks and groups
 - [review-of-changed-checks-sdk.md](review-of-changed-checks-sdk.md): an independent review of the SDK's changed checks

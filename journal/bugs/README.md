@@ -841,6 +841,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Waits, refusals and cost**
 
+- [fsspec refused to remove what its own process had moved](fsspec-refused-to-remove-what-its-process-had-moved.md)
 - [Many locks kept a run from being removed](many-locks-kept-a-run-from-being-removed.md)
 - [A waiter for a removed lock file lost its other locks](a-waiter-for-a-removed-lock-file-lost-its-other-locks.md)
 - [The unsaved bytes of many files passed the bound on memory](unsaved-bytes-of-many-files-passed-the-bound.md)
@@ -906,6 +907,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Wrong answers**
 
+- [`find --newer` missed an edit in a delayed commit](find-newer-missed-an-edit-in-a-delayed-commit.md)
 - [The steps of erasure missed a displaced writer's output](erasure-missed-a-displaced-writers-output.md)
 - [A wide task published a killed job's part as whole](wide-task-publishes-a-killed-jobs-part-as-whole.md)
 - [Walks met a part of a task that was not published](walks-met-a-part-of-an-unpublished-task.md)
@@ -1067,6 +1069,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Waits, refusals and cost**
 
+- [`sync --delete` took an upload with its directory](sync-took-an-upload-with-its-directory.md)
 - [Overlapping syncs of one source all failed](overlapping-syncs-of-one-source-all-failed.md)
 - [A task failed on a late mount that had said it was ready](a-task-failed-on-a-late-mount-that-was-ready.md)
 - [The console compared only a token's first directory with a name](the-console-compared-only-a-tokens-first-directory.md)
@@ -1098,6 +1101,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Lost data**
 
+- [A holder that had gone back to the last release let an old disk vote](a-holder-that-went-back-let-an-old-disk-vote.md)
 - [Old disks went unnoticed behind eight empty epochs](old-disks-pass-beyond-eight-empty-epochs.md)
 - [A transaction's name of an old version kept nothing, and one that released its source never ended](a-transactions-names-were-resolved-before-it.md)
 - [A slow probe of the store left uploads' URLs able to replace committed chunks](a-slow-probe-left-uploads-replaceable.md)
@@ -1163,6 +1167,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Waits, refusals and cost**
 
+- [A holder with a slow disk never gave a final record back](a-slow-holder-never-gave-a-record-back.md)
 - [Two sound members of three served nothing until an operator came](two-sound-members-serve-nothing.md)
 - [Replaced keys of the store failed reads for a minute](replaced-keys-fail-reads-for-a-minute.md)
 - [Reads of old versions doubled a server's memory](old-versions-doubled-a-servers-memory.md)

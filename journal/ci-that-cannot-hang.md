@@ -1,0 +1,27 @@
+# CI that cannot hang
+
+**The problem.** The one whole run that was made of 2802e2b1 hung for good, in `TestRandomUpdatesUnderALockOutlastOutagesAndLostLocks`, and printed nothing.
+Other runs could fail by chance, and the end of a failed run's output did not name the tests.
+
+| Cause | What replaced it | Other options |
+|---|---|---|
+| The random test ended its outage from a goroutine that could itself be waiting for the store. | A timer ends the outage, and a test's mounts are aborted before its timeout. | A longer timeout would only have hung for longer. |
+| Nothing ended a suite that hung. | After 2,400 s its Go programs print their stacks, and all of it is ended. | `go test -timeout` covers no script, and does not fire in a process that waits on its own mount. |
+| Property tests drew new seeds, so each run was a new trial. | `.ci/run` fixes `RAPID_SEED`, and `.ci/nightly` draws one. | Keeping the draw finds more, but refuses a change for a bug that it did not make. |
+| Scenarios asked for a free port and used it later, when another could have it. | `free_port` claims a port for the scenario. | A network namespace for each scenario was only argued. |
+| Simulated schedules had a deadline of their own, at idle priority. | They have the test's deadline. | |
+| A failure's name was far above the end of the output. | The output ends with a digest of what failed. | |
+
+**Still to do.** The suites on the real clock have not been run three times each on a machine that stalls. A schedule does not yet repeat from its seed, and 30,000 have not been run.
+`TestWithoutQuorumAWriteIsKnownNotToHaveHappened` and `TestRecoverStopsAClusterThatStillRuns` depend on an answer that is sent 20 ms before the caller's deadline, which a stall can use up.
+
+## The whole runs
+
+A run cannot be listed in the files that it tests, so the latest is always missing.
+
+| run | code | machine | outcome |
+|---|---|---|---|
+| 1 | 2802e2b1 with the first mends above | load of 250 from other work | Stopped by hand after 12 minutes. Lint, the mount, S3 and the stores had passed. |
+| 2 | most mends since 2802e2b1 | disk saturated by other work, load over 600 | Stopped by hand after 16 minutes. `planted` failed, since torture's race of a delete against a move did not allow for the new guard's `EBUSY`. `promises` failed, since its store took no write for minutes. |
+
+**A wrong guess.** We thought that a whole run could share the machine with other tests if each kept to its own cores. They share the disk, and such a run tells almost nothing.
