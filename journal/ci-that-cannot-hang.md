@@ -5,7 +5,7 @@ Other runs could fail by chance, and the end of a failed run's output did not na
 
 | Cause | What replaced it | Other options |
 |---|---|---|
-| The random test ended its outage from a goroutine that could itself be waiting for the store. | A timer ends the outage, and a test's mounts are aborted before its timeout. | A longer timeout would only have hung for longer. |
+| The random test ended its outage when a call returned, and that call could wait through any outage. | A timer ends the outage, and a test's mounts are aborted before its timeout. | A longer timeout would only have hung for longer. |
 | Nothing ended a suite that hung. | After 2,400 s its Go programs print their stacks, and all of it is ended. | `go test -timeout` covers no script, and does not fire in a process that waits on its own mount. |
 | Property tests drew new seeds, so each run was a new trial. | `.ci/run` fixes `RAPID_SEED`, and `.ci/nightly` draws one. | Keeping the draw finds more, but refuses a change for a bug that it did not make. |
 | Scenarios asked for a free port and used it later, when another could have it. | `free_port` claims a port for the scenario. | A network namespace for each scenario was only argued. |
