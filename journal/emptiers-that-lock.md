@@ -14,6 +14,7 @@ So the answer must suit all three: keep the bytes, and say so.
 | Empty the file again before the first write under the lock, always. | A rank that rewrites a header would send the others' closed work to the trash, in silence. |
 | **Look only at a descriptor that a lock takes on to another's content. It empties the file again if its first write leaves nothing of that anyway. Otherwise its close marks the file if older bytes are left.** | Chosen. After the second emptying it is the other job that crosses, so both orders are caught. `echo $$ >&9` stays whole unless the old pid was longer. |
 
+The lock of a range never empties the file: [that displaced other ranks](bugs/a-range-lock-emptied-the-other-ranks-parts.md).
 A descriptor that reads first, or only adds to the end, knows of the other writer and is left alone.
 The mark is made at any close, since Linux does not say which is the last. It is also made if the other job was still writing, which may go on after all has been overwritten.
 

@@ -415,7 +415,8 @@ func (e *Editor) SaveToTrash(op *api.Patch, own Displaced, copied map[int][]exte
 	case own.Start != nil:
 		file = e.attached(withoutWriter(own.Start, own.ID, save))
 	}
-	isPart := file.HasOtherWriter(save.GetWriter()) || save.GetPartial()
+	const nobody = 0 // Any record that is left with this writer's name came in a copy, and is a dead writer too.
+	isPart := file.HasOtherWriter(nobody) || save.GetPartial()
 	mark, marked := file.FindWriter(holesMark.Name, holesMark.Opened)
 	expected := file.expectedSize()
 	file.setWriterSet("")

@@ -21,7 +21,7 @@ import (
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
 )
 
-var saveSeeds = flag.Uint64("save-seeds", 1, "how many histories of each kind TestSavesAgreeWithTheModel makes")
+var saveSeeds = flag.Uint64("save-seeds", 2, "how many histories of each kind TestSavesAgreeWithTheModel makes")
 
 // Each round sends one write for each directory, all at once. Some rounds lose their committer on the way.
 func TestSavesAgreeWithTheModel(t *testing.T) {

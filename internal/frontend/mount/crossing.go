@@ -6,6 +6,7 @@ package mount
 // emptied and written it meanwhile, and the lock takes the first on to that content. What it changes first decides:
 //
 //   - If that leaves nothing of the other's, it empties the file again. So it owns that, and the other is displaced.
+//     Under the lock of a range it never does, since others may be writing theirs. A live one leaves the file unfinished.
 //   - If it overwrites some of the other's bytes, and has left others at a close, the file stays unfinished.
 //   - If it has read the file first, or only adds to it, it knows of the other and shares the file.
 //
@@ -17,6 +18,8 @@ import (
 	"syscall"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/lockranges"
+	"github.com/coppicefs/coppice/internal/sdk/conn"
 )
 
 var errMixed = fmt.Errorf("it may have bytes of two jobs that both emptied it, so it stays unfinished: %w", syscall.EIO)
@@ -48,6 +51,16 @@ func (h *handle) noteRead() {
 	}
 }
 
+// askRivals ends the grant of a lock that has brought s. The last holder may have closed the file since its release, and is
+// then no rival. No mutex may be held, since its mount may be asking this one.
+func (f *fileLocks) askRivals(ctx context.Context, n *node, s sight) {
+	crosses := false
+	f.table.locked(func() { crosses = n.has(func(h *handle) bool { return h.role.Crossing.Stage == crossed }) })
+	if crosses && s.GetSize() > 0 && s.GetUnfinished() {
+		_, _ = f.askServer(ctx, &api.Stat{Base: f.refOf(n), Paths: []string{"/"}}) // If that fails, it counts as one.
+	}
+}
+
 // changeAfterCrossing is permitChange for a handle with that role.
 func (f *fileCalls) changeAfterCrossing(ctx context.Context, h *handle, r role, offset, length uint64) error {
 	c := r.Crossing
@@ -59,10 +72,13 @@ func (f *fileCalls) changeAfterCrossing(ctx context.Context, h *handle, r role, 
 		now := sightOf(answer) // It is empty if the file has been removed.
 		c = crossing{Stage: extending, Foreign: max(uint64(h.file.bytes.Size()), now.GetSize())}
 		coversAll := c.Foreign == 0 || (offset == 0 && length >= c.Foreign)
-		if coversAll && !r.Lost && now.Entry != nil {
+		if coversAll && !r.Lost && now.Entry != nil && !f.locks.holders.locksOnlyParts(h.node.id) {
 			return f.empty(ctx, h, false)
 		}
 		c.Rivaled = f.writtenElsewhere(now) || (r.Lost && offset > 0)
+		if coversAll && c.Rivaled {
+			c.Stage = overwriting
+		}
 	}
 	if r.Lost || (length > 0 && offset < c.Foreign) {
 		c.Stage = overwriting
@@ -72,4 +88,23 @@ func (f *fileCalls) changeAfterCrossing(ctx context.Context, h *handle, r role, 
 	}
 	f.table.locked(func() { h.role.Crossing = c })
 	return nil
+}
+
+// locksOnlyParts reports whether this mount has locked some of a file, and has left the rest to others.
+func (t *lockTable) locksOnlyParts(id entryID) bool {
+	var locks []*conn.Lock
+	t.mu.Lock()
+	if file := t.files[id]; file != nil {
+		for _, o := range file.owners {
+			locks = append(locks, o.lock)
+		}
+	}
+	t.mu.Unlock()
+	some, rest := false, []*api.LockRange{{Last: api.LastByte}}
+	for _, lock := range locks {
+		for _, r := range lock.Held() {
+			some, rest = true, lockranges.Without(rest, r)
+		}
+	}
+	return some && len(rest) > 0
 }

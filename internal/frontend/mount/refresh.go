@@ -196,6 +196,7 @@ func (f *fileLocks) refresh(ctx context.Context, h *handle, thread uint32) error
 			return err
 		}
 	}
+	f.askRivals(ctx, n, s)
 	return nil
 }
 

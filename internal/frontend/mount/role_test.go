@@ -102,6 +102,9 @@ var ownerStories = map[string]struct{ steps, tree, inTrash string }{
 	"a locker that overwrites all by pieces":                {"a trunc; b trunc; b 0 BB; b close; a lock; a 0 A; a 1 AA; a close", "AAA", "BB"},
 	"a locker that overwrites all of a live job":            {"a trunc; b trunc; b 0 BB; b sync; a lock; a 0 A; a 1 A; a close!; b 2 B; b close", "AAB?", ""},
 	"a locker that cuts what it has not overwritten":        {"a trunc; b trunc; b 0 BB; b close; a lock; a 0 A; a size 1; a close", "A", ""},
+	"ranks that empty the file and lock their parts":        {"a trunc; b trunc; a part 0; b part 1; b 1 B; a 0 A; a close!; b close", "AB?", ""},
+	"a job that locks one byte, and overwrites all":         {"a trunc; b trunc; b 0 B; b close; a part 0; a 0 A; a close", "A", ""},
+	"jobs that empty the file and then lock one byte":       {"a trunc; b trunc; a part 0; a 0 AA; a close!; b part 0; b 0 B; b close", "BA?", ""},
 	"a locker that adds to the end":                         {"a trunc; b trunc; b 0 BB; b close; a lock; a 2 A; a close", "BBA", ""},
 	"a locker that reads before it writes":                  {"a trunc; b trunc; b 0 BB; b close; a lock; a read; a 0 A; a close", "AB", ""},
 }
@@ -207,6 +210,8 @@ func (s story) do(words []string) (err error) {
 		return errors.Join(err, file.Close())
 	case "lock":
 		return flock(file, syscall.LOCK_EX)
+	case "part":
+		return syscall.FcntlFlock(file.Fd(), syscall.F_SETLK, &syscall.Flock_t{Type: syscall.F_WRLCK, Start: s.offset(last), Len: int64(s.scale)})
 	case "unlock":
 		return flock(file, syscall.LOCK_UN)
 	case "holds": // Another program has the lock of a file that has been removed.
@@ -296,6 +301,31 @@ func firstRankLacksASavedPart(t *testing.T, scale int) {
 	}
 	s.fails(s.files["b"].Close(), syscall.EIO)
 	if got := s.result("/f"); got != "B?" {
+		t.Errorf("the tree has %q", got)
+	}
+}
+
+func TestALockerOverwritesAllOfAJobThatHasJustClosed(t *testing.T) {
+	overwritesAllOfAJob(t, "b 0 BB; b close; a lock; a 0 A; a 1 A; a close")
+}
+
+func TestALockerOverwritesAllOfAJobThatHasOnlyUnlocked(t *testing.T) {
+	known.Bug(t)
+	overwritesAllOfAJob(t, "b lock; b 0 BB; b unlock; a lock; a 0 A; a 1 A; b close; a close")
+}
+
+func overwritesAllOfAJob(t *testing.T, steps string) {
+	s := story{rig: newRig(t), scale: 1, machines: map[string]mounted{}, files: map[string]*os.File{}}
+	for step := range strings.SplitSeq("a trunc; b trunc", "; ") {
+		s.ok(s.do(strings.Fields(step)))
+	}
+	table := s.machines["b"].fs.table
+	table.locked(func() { table.groups += int(maxGather / gatherStep) }) // It finishes files as late as a busy mount does.
+	for step := range strings.SplitSeq(steps, "; ") {
+		s.ok(s.do(strings.Fields(step)))
+	}
+	s.settle()
+	if got := s.result("/f"); got != "AA" {
 		t.Errorf("the tree has %q", got)
 	}
 }
