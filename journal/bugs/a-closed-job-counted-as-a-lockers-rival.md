@@ -7,6 +7,6 @@
 **Cause.** A file is finished a little after its `close` returns. The next holder looked at it without asking, and took the last for a writer that might go on.
 
 **Mend.** A lock that takes an emptier on to an unfinished file with bytes asks its writers. That costs one more read, and never on an empty lock file.
-A last holder that still has the file open counts as before. Its mount is not known to heed locks, and nothing yet tells the next whether it wrote again.
+With it 7 runs of 32 still failed, where 8 of 8 had on a busier machine. A last holder that still has the file open counts as before. Its mount is not known to heed locks, and nothing yet tells the next whether it wrote again.
 
 **Tests.** `mount.TestALockerOverwritesAllOfAJobThatHasJustClosed`. `mount.TestALockerOverwritesAllOfAJobThatHasOnlyUnlocked` is expected to fail.
