@@ -187,6 +187,8 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 
 **Evidence**
 
+- [review-of-changed-checks-mount.md](review-of-changed-checks-mount.md): an independent review of the mount's changed checks
+- [review-of-changed-checks-deletes.md](review-of-changed-checks-deletes.md): an independent review of the third guard on deletes, and of its changed checks
 - [review-of-changed-checks-servers.md](review-of-changed-checks-servers.md): an independent review of the changed checks of the servers and of CI, and of a rolling upgrade
 - [review-of-changed-checks-clients.md](review-of-changed-checks-clients.md): an independent review of the changed checks of Python, walks and undeletes
 - [review-of-changed-checks-upkeep.md](review-of-changed-checks-upkeep.md): an independent review of the changed checks of collection, backups and restores

@@ -7,6 +7,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Lost data**
 
+- [The lock of a range emptied the other ranks' parts](a-range-lock-emptied-the-other-ranks-parts.md)
 - [A marker excused a run that had been swapped in](a-marker-excused-a-swapped-run.md)
 - [A loop took a move into a directory that its job had made](a-loop-took-a-move-into-a-directory-that-it-had-made.md)
 - [`rm -rf runs/41 runs/42` took a whole run that arrived as the second](rm-of-two-runs-took-the-second-as-it-arrived.md)
@@ -80,6 +81,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Wrong answers**
 
+- [An item passed for whole though it began as an unfinished copy](an-item-forgot-its-writers-own-copy.md)
 - [Set-id bits outlasted `copy_file_range` and `fallocate`](set-id-bits-outlasted-a-copy-range.md)
 - [One name at a mount's root read as empty](one-name-at-the-root-read-as-empty.md)
 - [Jobs that emptied a file and then locked it were mixed](jobs-that-emptied-and-then-locked-were-mixed.md)
@@ -279,6 +281,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Waits, refusals and cost**
 
+- [A job that had closed its file counted as a locker's rival](a-closed-job-counted-as-a-lockers-rival.md)
 - [Snakemake could not remove a temporary output](snakemake-could-not-remove-a-temporary-output.md)
 - [Lockers and emptyings on two mounts waited for each other](lockers-and-emptyings-waited-for-each-other.md)
 - [Linux's one retry of an open was spent twice](linuxs-one-retry-was-spent-twice.md)
