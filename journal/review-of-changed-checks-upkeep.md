@@ -21,5 +21,7 @@ The new tests of `maintenance` and of the version cache passed three times under
   They compared equal, and `fsck --data` was clean, after collection, a killed member, `recover` and `backup restore`.
 - `gc --audit` exited with 0 at each of those stages, where nothing was discarded. After a discard in the restored tree it succeeded, and no object had the bytes.
 - A tree of 2802e2b1 with discards and counts stayed whole through collection, `recover` and `backup restore`. The audit named the leases that `put -r` had left, and succeeded once they had gone.
+- With the mend, the audit named the catalog for ten minutes, and then succeeded with nothing left.
+- A follower pruned a place that had filled up, and went on. The file came back right from each of the 25 backups that were then listed.
 
 The version cache was read, but not put under load.
