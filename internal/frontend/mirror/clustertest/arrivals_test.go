@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 
 	"github.com/coppicefs/coppice/api"
@@ -32,10 +33,10 @@ func TestASyncReplacesNoResultThatItHasNotSeen(t *testing.T) {
 			Put(top+"-result", []byte("result"), client.PutOptions{}).Commit(ctx)
 		ok(t, err)
 		ok(t, os.WriteFile(filepath.Join(local, "old"), make([]byte, c.size), 0o600))
-		publish := func() {
+		publish := sync.OnceFunc(func() {
 			_, err := tree.Move(ctx, top+"-result", top+"/"+c.name, client.MoveOptions{Replace: true})
 			ok(t, err)
-		}
+		})
 		syncer := mirror.Syncer{Client: tree, Delete: c.delete, Progress: new(mirror.Progress)}
 		syncer.Tell = func(_, path string) {
 			if !c.before && path == top+"/"+c.name {
@@ -119,6 +120,29 @@ func TestASyncLeavesUploadsAlone(t *testing.T) {
 	ok(t, syncer.Put(ctx, local, "/runs"))
 }
 
+func TestASyncDeletesAroundAnUpload(t *testing.T) {
+	tree, ctx, local := servertest.Start(t, 1).Client(), t.Context(), t.TempDir()
+	part, tx := "/runs/old/bucket/"+api.UploadPrefix+"0.7-0a/1", tree.Begin()
+	extras := []string{"/runs/old/a", "/runs/old/bucket/b", "/runs/old/bucket/d/c"}
+	for _, path := range append(extras, part, "/runs/common") {
+		tx.Put(path, nil, client.PutOptions{Parents: true})
+	}
+	_, err := tx.Commit(ctx)
+	ok(t, err)
+	ok(t, os.WriteFile(local+"/common", nil, 0o600))
+	syncer := mirror.Syncer{Client: tree, Delete: true, Tell: func(_, _ string) {}, Progress: new(mirror.Progress)}
+	for range 2 {
+		ok(t, syncer.Put(ctx, local, "/runs"))
+		_, err = tree.Stat(ctx, part)
+		ok(t, err)
+	}
+	for _, path := range extras {
+		if _, err := tree.Stat(ctx, path); !client.Absent(err) {
+			t.Errorf("%s has stayed: %v", path, err)
+		}
+	}
+}
+
 func TestASyncWithoutTheRightToDeleteOverwritesAFileThatGrew(t *testing.T) {
 	cluster, ctx, local := servertest.Start(t, 1, servertest.WithKeys(t)), t.Context(), t.TempDir()
 	tree := cluster.Client()
@@ -140,5 +164,21 @@ func TestASyncWithoutTheRightToDeleteOverwritesAFileThatGrew(t *testing.T) {
 		}
 		syncer.Tell = func(_, path string) { t.Errorf("%s was copied again", path) }
 		ok(t, syncer.Put(ctx, local, "/run"))
+	}
+}
+
+func TestASyncGoesOnAfterAnotherOfTheSameSourceHasComeFirst(t *testing.T) {
+	tree, ctx, local := servertest.Start(t, 1).Client(), t.Context(), t.TempDir()
+	for _, size := range []int{1, 100_000} { // The second round replaces the files of the first.
+		for _, name := range []string{"a", "b"} {
+			ok(t, os.WriteFile(filepath.Join(local, name), make([]byte, size), 0o600))
+		}
+		other := mirror.Syncer{Client: tree, Tell: func(_, _ string) {}, Progress: new(mirror.Progress)}
+		overtake := sync.OnceFunc(func() { ok(t, other.Put(ctx, local, "/reference")) })
+		syncer := mirror.Syncer{Client: tree, Delete: true, Tell: func(_, _ string) { overtake() }, Progress: new(mirror.Progress)}
+		ok(t, syncer.Put(ctx, local, "/reference"))
+		if top, err := tree.Stat(ctx, "/reference"); err != nil || top.Size != uint64(2*size) {
+			t.Errorf("the tree has %d bytes: %v", top.GetSize(), err)
+		}
 	}
 }
