@@ -25,3 +25,13 @@ A run cannot be listed in the files that it tests, so the latest is always missi
 | 2 | most mends since 2802e2b1 | disk saturated by other work, load over 600 | Stopped by hand after 16 minutes. `planted` failed, since torture's race of a delete against a move did not allow for the new guard's `EBUSY`. `promises` failed, since its store took no write for minutes. |
 
 **A wrong guess.** We thought that a whole run could share the machine with other tests if each kept to its own cores. They share the disk, and such a run tells almost nothing.
+
+## Three checks that changed late
+
+Somebody who had changed none of them read these, and found that none hides a bug.
+
+| check | change | verdict |
+|---|---|---|
+| Torture's `removeAgainstMove` | It accepts `EBUSY` for the arrival, which must then be in the tree. | Looser, as the guard on deletes demands. It also accepted `EBUSY` when the move had failed, and no longer does. |
+| Four tests of `fs.rm` | The mover is another process. | As strict. The price is that a plain `fs.rm` can take what an unrelated thread has moved in. |
+| `TestWritersWhoMayNotReadTruncateAnEmptyFile` | The file that lacks a rank's bytes must be unfinished. | Stricter. It had let a part pass for whole. |

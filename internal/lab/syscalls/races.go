@@ -105,7 +105,7 @@ func (r *race) removeAgainstMove() error {
 		func() error { return rename(r.worker("new"), r.worker("run/new")) })
 	// To the mount, the removals that one thread makes in all rounds are one delete, which may have begun before the move.
 	call, _ := errors.AsType[*os.PathError](removing)
-	spared := errors.Is(removing, syscall.EBUSY) && call != nil && call.Path == r.analyst("run/new")
+	spared := moving == nil && errors.Is(removing, syscall.EBUSY) && call != nil && call.Path == r.analyst("run/new")
 	if removing != nil && !spared && !errors.Is(removing, syscall.ENOTEMPTY) {
 		return removing
 	}
