@@ -10,10 +10,12 @@ Other runs could fail by chance, and the end of a failed run's output did not na
 | Property tests drew new seeds, so each run was a new trial. | `.ci/run` fixes `RAPID_SEED`, and `.ci/nightly` draws one. | Keeping the draw finds more, but refuses a change for a bug that it did not make. |
 | Scenarios asked for a free port and used it later, when another could have it. | `free_port` claims a port for the scenario. | A network namespace for each scenario was only argued. |
 | Simulated schedules had a deadline of their own, at idle priority. | They have the test's deadline. | |
+| `TestWithoutQuorumAWriteIsKnownNotToHaveHappened` needed its last retry to be answered within 20 ms. | Its context ends 13 s after the deadline that it shows, so the last retry has that long. | A wider margin in the client would take time from every call, and still be a race. |
+| Scripts needed a completion within the 2 s that a shell waits. | Tests wait a minute. | |
 | A failure's name was far above the end of the output. | The output ends with a digest of what failed. | |
 
 **Still to do.** The suites on the real clock have not been run three times each on a machine that stalls. A schedule does not yet repeat from its seed, and 30,000 have not been run.
-`TestWithoutQuorumAWriteIsKnownNotToHaveHappened` and `TestRecoverStopsAClusterThatStillRuns` depend on an answer that is sent 20 ms before the caller's deadline, which a stall can use up.
+`TestRecoverStopsAClusterThatStillRuns` depends on an answer to a retry that may begin 20 ms before its deadline, which a stall can use up.
 
 ## The whole runs
 
@@ -23,6 +25,7 @@ A run cannot be listed in the files that it tests, so the latest is always missi
 |---|---|---|---|
 | 1 | 2802e2b1 with the first mends above | load of 250 from other work | Stopped by hand after 12 minutes. Lint, the mount, S3 and the stores had passed. |
 | 2 | most mends since 2802e2b1 | disk saturated by other work, load over 600 | Stopped by hand after 16 minutes. `planted` failed, since torture's race of a delete against a move did not allow for the new guard's `EBUSY`. `promises` failed, since its store took no write for minutes. |
+| 3 | with the reviewers' mends | no other work at first, but a half slower than in run 1 | Stopped by hand once `race` had failed, in the test without a quorum and in a completion. Both causes are above. |
 
 **A wrong guess.** We thought that a whole run could share the machine with other tests if each kept to its own cores. They share the disk, and such a run tells almost nothing.
 
