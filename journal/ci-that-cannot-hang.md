@@ -26,6 +26,15 @@ A run cannot be listed in the files that it tests, so the latest is always missi
 | 1 | 2802e2b1 with the first mends above | load of 250 from other work | Stopped by hand after 12 minutes. Lint, the mount, S3 and the stores had passed. |
 | 2 | most mends since 2802e2b1 | disk saturated by other work, load over 600 | Stopped by hand after 16 minutes. `planted` failed, since torture's race of a delete against a move did not allow for the new guard's `EBUSY`. `promises` failed, since its store took no write for minutes. |
 | 3 | with the reviewers' mends | no other work at first, but a half slower than in run 1 | Stopped by hand once `race` had failed, in the test without a quorum and in a completion. Both causes are above. |
+| 4 | 04cbf387 | no other work, but its host took 38 to 48% of the processors when sampled | Stopped by hand after 25 minutes. `race` had failed in the three tests below, and had not ended. Fourteen suites had passed, `tests` among them. |
+
+**Open failures of run 4.** The causes are inferred from the output.
+
+| test | what it printed | likely cause |
+|---|---|---|
+| `TestScripts/expire`, line 21 | `expire set --after 1d /` exited with 8: "outcome unknown: outcome unknown: /: invalid request". | The product. A refusal that follows an unanswered attempt is reported as unknown, though no attempt at this request can succeed. |
+| `TestScripts/exit_codes`, line 30 | `get -r --timeout 1s` said "no server has answered". | The test. Its second ran out in the dialling. |
+| `TestAForgottenFinishThatFollowedAMoveFinishesForNoOther` | The put in `forgetOutcomes` got "outcomes from before version 31 are forgotten". | The test. Its server remembers outcomes for one second, which a stall used up. |
 
 **A wrong guess.** We thought that a whole run could share the machine with other tests if each kept to its own cores. They share the disk, and such a run tells almost nothing.
 
