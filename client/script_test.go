@@ -54,8 +54,6 @@ type actor struct {
 	identity string // This is its tree's.
 	denies   string // It turns away a client with this token.
 	sessions int
-
-	toldHistory time.Duration
 }
 
 func newStage(t testing.TB, names ...string) *stage {
@@ -149,8 +147,7 @@ func (a *actor) respond(in *api.Requests, first bool) *api.Responses {
 		}
 	}
 	a.frames++
-	if out.Version = a.version; first || a.draining || a.toldHistory != a.history {
-		a.toldHistory = a.history
+	if out.Version = a.version; first || a.draining {
 		out.Hello = &api.Hello{Servers: a.names, Spared: a.spared, Draining: a.draining, HistoryMs: uint64(a.history.Milliseconds())}
 		if a.identity != ofFormat5 {
 			out.Hello.Tree, out.Hello.Identity = "t", a.identity

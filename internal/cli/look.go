@@ -41,11 +41,7 @@ func (in *invocation) list(dir string, recursive, long bool) error {
 		}
 		in.printRow(path, info, long)
 	}
-	listing := in.view.List(in.ctx, dir, client.ListOptions{})
-	if recursive {
-		listing = in.view.Walk(in.ctx, dir)
-	}
-	for info, err := range listing {
+	for info, err := range in.view.List(in.ctx, dir, client.ListOptions{Recursive: recursive}) {
 		if errors.Is(err, client.ErrNotDirectory) {
 			if info, err = in.view.Stat(in.ctx, dir); err == nil {
 				row(dir, info)

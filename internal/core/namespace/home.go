@@ -35,7 +35,7 @@ func (e *Entry) HasWriter(name uint64) bool {
 // HasOtherWriter reports whether any writer but one has yet to finish a home.
 func (e *Entry) HasOtherWriter(name uint64) bool {
 	for w := range e.Named() {
-		if !w.Resting && w.Name != name && !w.isGapMark() {
+		if !w.Resting && w.Name != name && w.Opened != holesMark.Opened {
 			return true
 		}
 	}
@@ -74,8 +74,7 @@ func (e *Entry) Unsent(op *api.Patch) *api.Patch {
 		op.GetMetadata().Drop(name)
 	}
 	if sent != nil {
-		save.Partial = save.GetPartial() && !sent.GetAbridged()
-		sent.Edits, sent.Abridged = nil, false
+		sent.Edits = nil
 	}
 	return op
 }

@@ -16,7 +16,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/block"
@@ -138,9 +137,9 @@ type segmentWriter struct {
 	who  string
 }
 
-// Snapshot forgets what is too old at this time, not counting an outage, and encodes the answers that no segment has.
-func (r *ReplyCache) Snapshot(nowMs int64, outage time.Duration) *ReplySnapshot {
-	beforeMs := nowMs - r.limits.Age.Milliseconds() - outage.Milliseconds()
+// Snapshot forgets what is too old at this time, and encodes the answers that no segment has.
+func (r *ReplyCache) Snapshot(nowMs int64) *ReplySnapshot {
+	beforeMs := nowMs - r.limits.Age.Milliseconds()
 	r.expire(beforeMs)
 	r.retireSegments(beforeMs)
 

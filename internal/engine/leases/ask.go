@@ -63,25 +63,8 @@ func widen(q, other *api.Question) {
 // inbox is the unanswered questions of one client.
 type inbox struct {
 	questions map[uint64]*question
-	unsent    [topics]*question // All who ask about one topic before the next notice share a question.
-	silent    time.Duration     // The client has not polled for so long while it was asked. It may have written.
-}
-
-// topic is what an answer waits for. The release of a lock waits for its client's writes, and a write may be waiting for
-// an answer about writers. So if the two topics shared a question, two clients could wait for each other.
-type topic int
-
-const (
-	aboutWriters topic = iota
-	aboutLocks
-	topics
-)
-
-func topicOf(q *api.Question) topic {
-	if len(q.GetClaims()) > 0 {
-		return aboutLocks
-	}
-	return aboutWriters
+	unsent    *question     // All who ask before the next notice share this one.
+	silent    time.Duration // The client has not polled for so long while it was asked. It may have written.
 }
 
 type question struct {
@@ -134,18 +117,16 @@ func (t *Table) ask(client string, about *api.Question) *question {
 		t.inboxes[client] = in
 		t.silence.watch(client)
 	}
-	q := in.unsent[topicOf(about)]
-	if q == nil {
-		q = &question{Question: &api.Question{Id: rand.Uint64()}, made: time.Now(), done: make(chan struct{})}
-		in.unsent[topicOf(about)] = q
-		in.questions[q.GetId()] = q
+	if in.unsent == nil {
+		in.unsent = &question{Question: &api.Question{Id: rand.Uint64()}, made: time.Now(), done: make(chan struct{})}
+		in.questions[in.unsent.GetId()] = in.unsent
 		if h := t.byClient[client]; h != nil {
-			t.give(h, &order{question: q.Question})
+			t.give(h, &order{question: in.unsent.Question})
 		}
 		t.startTicks()
 	}
-	widen(q.Question, about)
-	return q
+	widen(in.unsent.Question, about)
+	return in.unsent
 }
 
 // passQuestions gives a new holder what its client has yet to answer.
@@ -162,7 +143,7 @@ func (t *Table) passQuestions(h *holder) {
 // sealQuestions is for a notice that takes a client's questions along.
 func (t *Table) sealQuestions(client string) {
 	if in := t.inboxes[client]; in != nil {
-		clear(in.unsent[:])
+		in.unsent = nil
 	}
 }
 
@@ -187,8 +168,8 @@ func (t *Table) settle(client string, q *question, failure *api.Error) {
 	close(q.done)
 	in := t.inboxes[client]
 	delete(in.questions, q.GetId())
-	if topic := topicOf(q.Question); in.unsent[topic] == q {
-		in.unsent[topic] = nil
+	if in.unsent == q {
+		in.unsent = nil
 	}
 	if len(in.questions) == 0 {
 		delete(t.inboxes, client)

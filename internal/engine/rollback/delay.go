@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/coppicefs/coppice/internal/base/retry"
-	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
@@ -25,11 +24,7 @@ const (
 )
 
 // awaitShown returns once the store should show all that it had taken before the call. It fails if the store cannot be read.
-func awaitShown(ctx context.Context, once objstore.Store, root commitlog.Root) error {
-	if root.OldFormat != 0 { // Servers store nothing in such a tree, not even a probe.
-		retry.Sleep(ctx, assumedDelay)
-		return ctx.Err()
-	}
+func awaitShown(ctx context.Context, once objstore.Store) error {
 	store, began := impatient(objstore.FailWhenFull(once, ""), assumedDelay), time.Now()
 	keys, hidden := make([]string, probes), make([]time.Duration, probes)
 	all, probing := errgroup.WithContext(ctx)

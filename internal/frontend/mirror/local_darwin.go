@@ -7,7 +7,7 @@ import (
 
 func ctimeNs(stat *syscall.Stat_t) int64 { return stat.Ctimespec.Nano() }
 
-func timesShowChanges(string) bool { return true }
+func isInMemory(string) bool { return false }
 
 func isUnfinished(*os.File) bool { return false }
 

@@ -141,7 +141,7 @@ func (p Putter) Tree(ctx context.Context, local, to string) error {
 				return err
 			}
 			p.Progress.noteACL(name)
-			return w.visit(name, path.Join(to, filepath.ToSlash(relative)), info, nil, occupant{})
+			return w.visit(name, path.Join(to, filepath.ToSlash(relative)), info, nil)
 		})
 	})
 }
@@ -207,17 +207,17 @@ func (w *putWalk) optionsFor(dir *directory, f *Source, rule modeRule) client.Pu
 	return o
 }
 
-func (w *putWalk) visit(local, to string, info fs.FileInfo, rule modeRule, there occupant) (err error) {
+func (w *putWalk) visit(local, to string, info fs.FileInfo, rule modeRule) (err error) {
 	w.climbTo(to)
 	switch mode := info.Mode(); {
 	case mode.IsDir():
 		err = w.addDirectory(local, to, info)
 	case mode.IsRegular() && info.Size() > api.MaxInline:
-		w.addLarge(local, to, info, rule, there)
+		w.addLarge(local, to, info, rule)
 	case mode.IsRegular():
-		err = w.excuse(w.addSmall(local, to, rule, there))
+		err = w.excuse(w.addSmall(local, to, rule))
 	case mode&fs.ModeSymlink != 0:
-		err = w.addSymlink(local, to, info, there)
+		err = w.addSymlink(local, to, info)
 	default:
 		err = w.excuse(fmt.Errorf("%s %w", local, errSpecial))
 	}
@@ -260,7 +260,7 @@ func (w *putWalk) added(to string) {
 	}
 }
 
-func (w *putWalk) addLarge(local, to string, info fs.FileInfo, rule modeRule, there occupant) {
+func (w *putWalk) addLarge(local, to string, info fs.FileInfo, rule modeRule) {
 	dir := w.current()
 	if !slices.Contains(w.required, dir) {
 		w.required = append(w.required, dir)
@@ -280,8 +280,7 @@ func (w *putWalk) addLarge(local, to string, info fs.FileInfo, rule modeRule, th
 		defer f.Close()
 		content := io.TeeReader(stoppable{w.stopped, f}, w.Progress)
 		return w.Client.Stage(w.ctx, content, nil, func(lease *client.WriteLease, chunks []*client.Chunk) error {
-			there.putChunks(tx, to, lease, chunks, w.optionsFor(dir, f, rule))
-			version, err := tx.Commit(w.ctx)
+			version, err := tx.PutChunks(to, lease, chunks, w.optionsFor(dir, f, rule)).Commit(w.ctx)
 			if err != nil {
 				return err
 			}
@@ -317,7 +316,7 @@ func (s stoppable) Read(p []byte) (int, error) {
 	return s.r.Read(p)
 }
 
-func (w *putWalk) addSmall(local, to string, rule modeRule, there occupant) error {
+func (w *putWalk) addSmall(local, to string, rule modeRule) error {
 	f, err := w.open(local)
 	if err != nil {
 		return err
@@ -328,7 +327,7 @@ func (w *putWalk) addSmall(local, to string, rule modeRule, there occupant) erro
 		return err
 	}
 	w.makeDirs()
-	there.put(w.tx, to, data, w.optionsFor(w.current(), f, rule))
+	w.tx.Put(to, data, w.optionsFor(w.current(), f, rule))
 	if w.matches != nil && f.settled {
 		w.copies = append(w.copies, copied{f.opened, to})
 	}
@@ -338,14 +337,13 @@ func (w *putWalk) addSmall(local, to string, rule modeRule, there occupant) erro
 	return nil
 }
 
-func (w *putWalk) addSymlink(local, to string, info fs.FileInfo, there occupant) error {
+func (w *putWalk) addSymlink(local, to string, info fs.FileInfo) error {
 	target, err := os.Readlink(local)
 	if err != nil {
 		return err
 	}
 	w.makeDirs()
-	options := there.guard(w.tx, to, w.options(w.metadataIn(w.current(), info)))
-	w.tx.Symlink(target, to, options)
+	w.tx.Symlink(target, to, w.options(w.metadataIn(w.current(), info)))
 	w.files, w.size = w.files+1, w.size+len(target)
 	return nil
 }
@@ -385,9 +383,6 @@ func (w *putWalk) flush() {
 func (w *putWalk) start(write func() error) {
 	w.group.Go(func() error {
 		err := w.excuse(write())
-		if w.left != nil {
-			err = explainTaken(err)
-		}
 		if errors.Is(err, client.ErrUnknown) {
 			w.doubt.Store(api.AsError(err))
 		}

@@ -138,7 +138,6 @@ func (f *openFiles) finishGroup(g *group, wait time.Duration) {
 	}
 	rest.Wait()
 	notes.Erase()
-	close(g.finished)
 	f.table.endClosing(&g.closing)
 }
 

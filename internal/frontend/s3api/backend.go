@@ -2,7 +2,6 @@ package s3api
 
 import (
 	"context"
-	"sync"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -34,11 +33,6 @@ type call struct {
 	http      *fasthttp.RequestCtx
 	deletes   *sweep.Memory
 	began     time.Time
-	shared    struct { // See findSweep.
-		once  sync.Once
-		found *api.FoundSweep
-		err   error
-	}
 
 	hoistedMetadata map[string]string // This came as parameters.
 	form            *form             // This is nil unless the request is one.

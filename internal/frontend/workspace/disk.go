@@ -48,7 +48,8 @@ func (w *work) watchRoom() {
 }
 
 func (w *work) noteDamage() {
-	w.Damaged, w.Cut = true, true
+	w.Damaged = true
+	w.cutAll()
 }
 
 // checkDisk fails if the spool's file system has failed to write any page since the overlay was mounted.

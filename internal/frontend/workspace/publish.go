@@ -53,7 +53,6 @@ func (t *task) publish(ctx context.Context) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	t.dropUnchanged(ctx, top)
 	return t.publishNodes(ctx, top)
 }
 
@@ -66,9 +65,6 @@ func (t *task) publishByForce(ctx context.Context) (uint64, error) {
 		top, err := t.scan(ctx)
 		if err != nil {
 			return 0, err
-		}
-		if !t.expired {
-			t.dropUnchanged(ctx, top)
 		}
 		if err := t.restate(ctx, top); err != nil {
 			return 0, err

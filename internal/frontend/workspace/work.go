@@ -66,7 +66,7 @@ type record struct {
 	Drafted *place
 	// RefusedParts says that the command could not read unfinished files.
 	RefusedParts bool
-	// Cut says that a writer may have been stopped halfway, so that all the files that the task wrote are unfinished.
+	// Cut says that a writer may have been stopped halfway, so that only the files in closedFiles are whole.
 	Cut bool
 	// CutLogs are the paths of the files that single processes had open when they were killed. Those are not whole either.
 	CutLogs [][]byte
@@ -98,9 +98,6 @@ type work struct {
 	// overlayTop is the top of the overlay, in the process that has mounted that.
 	overlayTop *os.File
 }
-
-// choosesGroups reports whether the groups in the layer are not yet those that are to be published.
-func (r record) choosesGroups() bool { return r.Unprivileged || r.Group != nil }
 
 func (w *work) upper() string { return filepath.Join(w.dir, "files") }
 
@@ -174,7 +171,7 @@ func openWork(dir string) (*work, error) {
 		w.close()
 		return nil, err
 	}
-	w.Cut = w.Cut || w.State == Running || w.State == Failed // If it seems to be running, its process has been killed.
+	w.Cut = w.Cut || w.State == Running // Its process has been killed.
 	_, err = os.Stat(filepath.Join(w.dir, unsentName))
 	w.sent = err != nil || w.outlivedItsBoot()
 	return w, nil
@@ -241,7 +238,7 @@ func sweep(spool string) {
 type KeptError struct {
 	Work  string // This is for Publish and Drop.
 	Files string // This directory has the files that the task wrote.
-	Cut   bool   // They can be published only as unfinished.
+	Cut   bool   // Some of them may be published only as unfinished.
 	// Untraced says that it may have been published in a directory that can no longer be found.
 	Untraced bool
 	// Forgotten says that it may have been published, and that its directory can no longer tell.
@@ -275,8 +272,7 @@ func List(spool string) ([]Summary, error) {
 		}
 		if r.State == Running {
 			if w, err := lockWork(dir); err == nil {
-				r.State, w.record = Killed, r
-				w.hideStubs()
+				r.State = Killed
 				w.close()
 			}
 		}

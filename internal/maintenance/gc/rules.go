@@ -361,7 +361,7 @@ func (s search) isHeld(path string, e *namespace.Entry) (bool, error) {
 	if locked, err := claims.Any(s.catalog, path); err != nil || locked {
 		return locked, err
 	}
-	return s.mayHaveLiveUpload(e)
+	return s.hasLiveUpload(e)
 }
 
 func (s search) start(path string) error {

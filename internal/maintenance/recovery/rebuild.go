@@ -263,7 +263,7 @@ func (r *rebuilt) write(ctx context.Context, log commitlog.Log) (*commitlog.Chec
 		return nil, nil, err
 	}
 	packer := log.NewPacker(ctx, block.WriteLease{Number: r.state.Number, Nonce: commitlog.Nonce()})
-	checkpoint, err := packer.CheckpointState(ctx, r.state, replies.Snapshot(r.state.TimeMs, 0))
+	checkpoint, err := packer.CheckpointState(ctx, r.state, replies.Snapshot(r.state.TimeMs))
 	return checkpoint, rows, errors.Join(err, packer.Wait())
 }
 

@@ -1,7 +1,6 @@
 package conn
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -20,14 +19,13 @@ type Lock struct {
 	number uint64
 	waiter chan struct{} // It holds a token while a call waits. The servers keep one wait for each owner.
 
-	mu        LongMutex            // It is held during a write, but not during a wait.
-	lease     *ClaimLease          // It is nil unless the servers may know of the lock. It is changed as held is.
-	held      []*api.LockRange     // Changing it takes the mutex of the client's claims as well.
-	changes   uint64               // How many changes have been sent. Each ends the wait that the one before began.
-	changedIn uint64               // The last of those that is known to have committed did so in this version.
-	awaited   uint64               // A call is waiting for this change to be granted, unless it is 0.
-	unsure    bool                 // The servers may have something other than held, or a wait.
-	flights   map[*boundWrite]bool // The next change waits for these.
+	mu      LongMutex            // It is held during a write, but not during a wait.
+	lease   *ClaimLease          // It is nil unless the servers may know of the lock. It is changed as held is.
+	held    []*api.LockRange     // Changing it takes the mutex of the client's claims as well.
+	changes uint64               // How many changes have been sent. Each ends the wait that the one before began.
+	awaited uint64               // A call is waiting for this change to be granted, unless it is 0.
+	unsure  bool                 // The servers may have something other than held, or a wait.
+	flights map[*boundWrite]bool // The next change waits for these.
 
 	// See spare.go. These are under mu.
 	granted    []*api.LockRange // The last change that was committed had these ranges.
@@ -37,13 +35,14 @@ type Lock struct {
 	lingers   bool
 	contended time.Time
 	givenUp   []*api.LockRange // See givenup.go.
+	user      uint32           // See holds.go.
 	holding   *hold            // It is nil unless something is held.
 }
 
 // NewLock returns an owner that holds nothing. It costs no request.
 func (c *Conn) NewLock(flock bool) *Lock {
 	return &Lock{
-		conn: c, flock: flock, number: c.claims.numbers.Add(1),
+		conn: c, flock: flock, number: c.claims.numbers.Add(1), user: NoUser,
 		waiter: make(chan struct{}, 1), flights: map[*boundWrite]bool{},
 	}
 }
@@ -54,8 +53,6 @@ type LockRequest struct {
 	Path  string
 	Range *api.LockRange
 	Wait  bool
-	// Place, unless it is nil, is given the version in which a wait began. If it has one already, the wait goes on from there.
-	Place *uint64
 }
 
 // Held returns the ranges that the owner has been granted and has not given up. They must not be changed.
@@ -114,7 +111,7 @@ func (l *Lock) acquireOnce(ctx context.Context, o LockRequest) error {
 		if released && err == nil && !lockranges.Equal(l.held, lockranges.With(l.held, o.Range)) {
 			continue // A release that returned meanwhile must not undo this call.
 		}
-		if errors.Is(err, api.Code_FENCED) && len(l.held) == 0 && !l.conn.Fenced() {
+		if errors.Is(err, api.Code_FENCED) && len(l.held) == 0 && !l.conn.FencedFor(users{l.User()}) {
 			l.unsure = false
 			l.afterCall()
 			continue // The lease ended while nothing depended on it.
@@ -125,11 +122,10 @@ func (l *Lock) acquireOnce(ctx context.Context, o LockRequest) error {
 	}
 }
 
-// request asks for a range once. It is neither granted nor refused if another call has ended its wait,
-// or if the owner goes by path and the file has left the tree meanwhile.
+// request asks for a range once. It is neither granted nor refused if another call has ended its wait.
 func (l *Lock) request(ctx context.Context, o LockRequest) (granted bool, err error) {
 	if len(l.held) == 0 {
-		if err := l.conn.awaitUnfenced(ctx); err != nil {
+		if err := l.conn.awaitUnfenced(ctx, users{l.User()}); err != nil {
 			return false, err
 		}
 	}
@@ -150,7 +146,7 @@ func (l *Lock) request(ctx context.Context, o LockRequest) (granted bool, err er
 	both := lockranges.Strongest(l.held, o.Range)
 	weakens := !lockranges.Equal(both, wanted)
 	if !weakens || !lockranges.Equal(both, l.held) {
-		granted, err := l.obtain(ctx, both, o)
+		granted, err := l.obtain(ctx, &api.Lock{Path: o.Path, Ranges: both, Wait: o.Wait}, o.Base)
 		if !granted {
 			return false, err
 		}
@@ -166,10 +162,8 @@ func (l *Lock) request(ctx context.Context, o LockRequest) (granted bool, err er
 	return true, errors.Join(err, l.hold(wanted))
 }
 
-// obtain asks for at least all that is held, and waits if the request says so.
-func (l *Lock) obtain(ctx context.Context, ranges []*api.LockRange, o LockRequest) (granted bool, err error) {
-	place := cmp.Or(o.Place, new(uint64))
-	op := &api.Lock{Path: o.Path, Ranges: ranges, Wait: o.Wait, WaitedSince: *place}
+// obtain asks for at least all that is held, and waits if op says so.
+func (l *Lock) obtain(ctx context.Context, op *api.Lock, base *api.Ref) (granted bool, err error) {
 	if l.needsRepair() || l.unsure && len(l.held) == 0 {
 		// The servers may still have the owner on another file, or with more than it holds. It would
 		// keep that while it waits, or give it up ahead of the writes that are on their way.
@@ -182,22 +176,20 @@ func (l *Lock) obtain(ctx context.Context, ranges []*api.LockRange, o LockReques
 			return granted, err
 		}
 	}
-	if err := l.send(ctx, op, o.Base); err != nil {
+	if err := l.send(ctx, op, base); err != nil {
 		return false, err
 	}
 	if !op.GetWait() {
 		return true, nil
 	}
-	*place = cmp.Or(*place, l.changedIn)
 	lease, changes := l.lease, l.changes
-	inTree := l.number&api.ByPath != 0 && len(l.held) == 0
 	l.awaited = changes
 	l.mu.Unlock()
-	err = l.await(ctx, lease, inTree)
+	err = l.await(ctx, lease)
 	l.mu.Lock()
 	l.awaited = 0
 	l.conn.claims.locked(func() { l.contend() }) // Others may have queued behind it, and no waiter is asked.
-	if l.changes != changes || inTree && errors.Is(err, api.Code_NOT_FOUND) {
+	if l.changes != changes {
 		return false, nil
 	}
 	if err != nil {
@@ -217,7 +209,7 @@ func (l *Lock) send(ctx context.Context, op *api.Lock, base *api.Ref, first ...*
 	op.Flock = l.flock
 	ops := append(first, &api.Op{Base: base, Op: &api.Op_Lock{Lock: op}})
 	generation := l.conn.claims.fence(l.lease).GetGeneration()
-	outcome, err := l.conn.sendUnder(ctx, l.lease, Request{Ops: ops})
+	_, err := l.conn.sendUnder(ctx, l.lease, Request{Ops: ops})
 	if err == nil || errors.Is(err, api.Code_UNKNOWN) {
 		l.changes++
 		l.unsure = err != nil || op.GetWait()
@@ -226,7 +218,7 @@ func (l *Lock) send(ctx context.Context, op *api.Lock, base *api.Ref, first ...*
 	case errors.Is(err, api.Code_BUSY):
 		l.conn.claims.locked(func() { l.contend() })
 	case err == nil:
-		l.granted, l.generation, l.changedIn = op.GetRanges(), generation, outcome.GetVersion()
+		l.granted, l.generation = op.GetRanges(), generation
 		if !op.GetHasSpare() {
 			l.conn.claims.locked(l.dropSpare)
 		}
@@ -254,9 +246,9 @@ func (l *Lock) moveOnce(ctx context.Context, file *api.Ref) error {
 }
 
 // ask returns the owner's state once it no longer waits, or after a few seconds.
-func (l *Lock) ask(ctx context.Context, lease *ClaimLease, inTree bool) (*api.LockState, error) {
+func (l *Lock) ask(ctx context.Context, lease *ClaimLease) (*api.LockState, error) {
 	state, err := l.conn.askLock(ctx, &api.Request{
-		Request: &api.Request_AwaitLock{AwaitLock: &api.AwaitLock{Lease: lease.id, Claim: l.number, InTree: inTree}},
+		Request: &api.Request_AwaitLock{AwaitLock: &api.AwaitLock{Lease: lease.id, Claim: l.number}},
 	})
 	if errors.Is(err, api.Code_FENCED) {
 		l.conn.claims.locked(func() { l.conn.claims.end(lease) })
@@ -266,9 +258,9 @@ func (l *Lock) ask(ctx context.Context, lease *ClaimLease, inTree bool) (*api.Lo
 }
 
 // await returns once the owner no longer waits, because it has been granted the lock or has changed it.
-func (l *Lock) await(ctx context.Context, lease *ClaimLease, inTree bool) error {
+func (l *Lock) await(ctx context.Context, lease *ClaimLease) error {
 	for {
-		state, err := l.ask(ctx, lease, inTree)
+		state, err := l.ask(ctx, lease)
 		// A wait outlasts an outage: Config.Timeout bounds only one answer.
 		outage := api.CodeOf(err).Transient() && ctx.Err() == nil && l.conn.link.ctx.Err() == nil
 		if !outage && !state.GetWaiting() {

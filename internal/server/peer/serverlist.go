@@ -64,8 +64,7 @@ func (r *ServerList) Gap() time.Duration {
 	return min(max(time.Duration(len(*r.Servers()))*gapPerServer, minGap), maxGap)
 }
 
-// Changes returns a channel that is closed when the list next changes.
-func (r *ServerList) Changes() <-chan struct{} {
+func (r *ServerList) changes() <-chan struct{} {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.changed

@@ -42,7 +42,9 @@ class View:
         """Returns an entry's kind, or None if the path leads nowhere. Any other failure is raised."""
         try:
             return self.stat(path).kind
-        except (FileNotFoundError, NotADirectoryError):
+        except (FileNotFoundError, NotADirectoryError) as failure:
+            if self._at and not (failure.filename or "").startswith("/"):
+                raise  # It is the version that is missing.
             return None
 
     def exists(self, path: TreePath) -> bool:
@@ -68,10 +70,6 @@ class View:
 
     def read_bytes(self, path: TreePath, start: int | None = None, end: int | None = None) -> bytes:
         """Returns a file's bytes, or the slice [start:end] of them."""
-        return self._read(path, start, end)[0]
-
-    def _read(self, path: TreePath, start: int | None, end: int | None) -> tuple[bytes, int]:
-        """Also returns the version that it has read, which is in the first frame."""
         pieces = self._bridge.answers(
             "read",
             path=path_text(path, any_version=bool(self._at)),
@@ -80,8 +78,7 @@ class View:
             offset=start,
             end=end,
         )
-        version = next(pieces).result
-        return b"".join(piece.body for piece in pieces), version
+        return b"".join(piece.body for piece in pieces)
 
     def read_text(self, path: TreePath, encoding: str = "utf-8") -> str:
         return self.read_bytes(path).decode(encoding)
