@@ -120,8 +120,11 @@ func (x *AckRule) GetReplicated() bool {
 
 // Stored is a version that the bucket has, with all before it. In a request, 0 stands for the newest there is.
 type Stored struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint64                 `protobuf:"varint,1,opt,name=version" json:"version,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"varint,1,opt,name=version" json:"version,omitempty"`
+	// In a request, unless it is 0: the caller asks about all that was answered until so long ago. That fails as EXPIRED
+	// if a recovery or a restore may have undone writes since then.
+	WaitedMs      uint64 `protobuf:"varint,2,opt,name=waited_ms,json=waitedMs" json:"waited_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -159,6 +162,13 @@ func (*Stored) Descriptor() ([]byte, []int) {
 func (x *Stored) GetVersion() uint64 {
 	if x != nil {
 		return x.Version
+	}
+	return 0
+}
+
+func (x *Stored) GetWaitedMs() uint64 {
+	if x != nil {
+		return x.WaitedMs
 	}
 	return 0
 }
@@ -890,7 +900,7 @@ func (x *FailedSaves) GetWho() string {
 
 type FailedSave struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	File          string                 `protobuf:"bytes,1,opt,name=file" json:"file,omitempty"` // in the directory
+	File          string                 `protobuf:"bytes,1,opt,name=file" json:"file,omitempty"` // in the directory; empty if that has refused the bytes, so that they are only in memory
 	Path          string                 `protobuf:"bytes,2,opt,name=path" json:"path,omitempty"` // in the tree
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1757,6 +1767,7 @@ type Collection struct {
 	CopiedBytes    uint64                 `protobuf:"varint,13,opt,name=copied_bytes,json=copiedBytes" json:"copied_bytes,omitempty"`
 	DeletedObjects uint64                 `protobuf:"varint,14,opt,name=deleted_objects,json=deletedObjects" json:"deleted_objects,omitempty"` // commits and orphans too
 	DeletedBytes   uint64                 `protobuf:"varint,15,opt,name=deleted_bytes,json=deletedBytes" json:"deleted_bytes,omitempty"`
+	KeptBy         []string               `protobuf:"bytes,16,rep,name=kept_by,json=keptBy" json:"kept_by,omitempty"` // after an audit: what may still keep bytes that were discarded from the trash
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1894,6 +1905,13 @@ func (x *Collection) GetDeletedBytes() uint64 {
 		return x.DeletedBytes
 	}
 	return 0
+}
+
+func (x *Collection) GetKeptBy() []string {
+	if x != nil {
+		return x.KeptBy
+	}
+	return nil
 }
 
 type SwitchCollectionRequest struct {
@@ -2181,9 +2199,10 @@ const file_api_admin_proto_rawDesc = "" +
 	"\aAckRule\x12\x1e\n" +
 	"\n" +
 	"replicated\x18\x01 \x01(\bR\n" +
-	"replicated\"\"\n" +
+	"replicated\"?\n" +
 	"\x06Stored\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x04R\aversion\"\x10\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1b\n" +
+	"\twaited_ms\x18\x02 \x01(\x04R\bwaitedMs\"\x10\n" +
 	"\x0eUpgradeRequest\".\n" +
 	"\bUpgraded\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\rR\x04from\x12\x0e\n" +
@@ -2332,7 +2351,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x0eCollectRequest\x12\x17\n" +
 	"\adry_run\x18\x01 \x01(\bR\x06dryRun\x12\x14\n" +
 	"\x05audit\x18\x02 \x01(\bR\x05audit\x12\x18\n" +
-	"\arecount\x18\x03 \x01(\bR\arecount\"\xf4\x03\n" +
+	"\arecount\x18\x03 \x01(\bR\arecount\"\x8d\x04\n" +
 	"\n" +
 	"Collection\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\tR\x04step\x12\x17\n" +
@@ -2353,7 +2372,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x0fcompacted_packs\x18\f \x01(\x04R\x0ecompactedPacks\x12!\n" +
 	"\fcopied_bytes\x18\r \x01(\x04R\vcopiedBytes\x12'\n" +
 	"\x0fdeleted_objects\x18\x0e \x01(\x04R\x0edeletedObjects\x12#\n" +
-	"\rdeleted_bytes\x18\x0f \x01(\x04R\fdeletedBytes\")\n" +
+	"\rdeleted_bytes\x18\x0f \x01(\x04R\fdeletedBytes\x12\x17\n" +
+	"\akept_by\x18\x10 \x03(\tR\x06keptBy\")\n" +
 	"\x17SwitchCollectionRequest\x12\x0e\n" +
 	"\x02on\x18\x01 \x01(\bR\x02on\"E\n" +
 	"\x18SwitchCollectionResponse\x12\x15\n" +

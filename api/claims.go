@@ -15,6 +15,10 @@ const (
 	MaxClaimDepth    = 256   // elements in the path by which a file is claimed
 )
 
+// ByPath is set in Lock.claim by an owner whose writes name a path. If another client removes the file, or moves
+// something over it, the lease of such a holder ends. One that only waits finds out by AwaitLock.in_tree.
+const ByPath = 1 << 63
+
 // LastByte is the end of a lock that covers a file however long it grows.
 const LastByte = math.MaxUint64
 

@@ -278,7 +278,9 @@ type Lock struct {
 	HasSpare bool `protobuf:"varint,6,opt,name=has_spare,json=hasSpare" json:"has_spare,omitempty"`
 	// If this is set, the owner takes back ranges that it held under this fence, whose lease has ended. That is refused
 	// as CONFLICT if a lock in their way has been granted since, or the file has been changed, moved or removed.
-	Resumes       *Fence `protobuf:"bytes,7,opt,name=resumes" json:"resumes,omitempty"`
+	Resumes *Fence `protobuf:"bytes,7,opt,name=resumes" json:"resumes,omitempty"`
+	// If this is set, a wait goes on with one that began in this version, and takes that one's place in the queue.
+	WaitedSince   uint64 `protobuf:"varint,8,opt,name=waited_since,json=waitedSince" json:"waited_since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -362,6 +364,13 @@ func (x *Lock) GetResumes() *Fence {
 	return nil
 }
 
+func (x *Lock) GetWaitedSince() uint64 {
+	if x != nil {
+		return x.WaitedSince
+	}
+	return 0
+}
+
 type LockRange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	First         uint64                 `protobuf:"varint,1,opt,name=first" json:"first,omitempty"`
@@ -427,6 +436,7 @@ type AwaitLock struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Lease         *Lease                 `protobuf:"bytes,1,opt,name=lease" json:"lease,omitempty"`
 	Claim         uint64                 `protobuf:"varint,2,opt,name=claim" json:"claim,omitempty"`
+	InTree        bool                   `protobuf:"varint,3,opt,name=in_tree,json=inTree" json:"in_tree,omitempty"` // It fails as NOT_FOUND if the owner's file has been removed or replaced.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -473,6 +483,13 @@ func (x *AwaitLock) GetClaim() uint64 {
 		return x.Claim
 	}
 	return 0
+}
+
+func (x *AwaitLock) GetInTree() bool {
+	if x != nil {
+		return x.InTree
+	}
+	return false
 }
 
 // TestLock is a linearizable read of what would be in the way of a lock.
@@ -627,7 +644,7 @@ const file_api_claims_proto_rawDesc = "" +
 	"\fleave_traces\x18\x02 \x01(\bR\vleaveTraces\"C\n" +
 	"\vNoteSilence\x12$\n" +
 	"\x05lease\x18\x01 \x01(\v2\x0e.coppice.LeaseR\x05lease\x12\x0e\n" +
-	"\x02ms\x18\x02 \x01(\rR\x02ms\"\xcd\x01\n" +
+	"\x02ms\x18\x02 \x01(\rR\x02ms\"\xf0\x01\n" +
 	"\x04Lock\x12\x14\n" +
 	"\x05claim\x18\x01 \x01(\x04R\x05claim\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x14\n" +
@@ -635,14 +652,16 @@ const file_api_claims_proto_rawDesc = "" +
 	"\x06ranges\x18\x04 \x03(\v2\x12.coppice.LockRangeR\x06ranges\x12\x12\n" +
 	"\x04wait\x18\x05 \x01(\bR\x04wait\x12\x1b\n" +
 	"\thas_spare\x18\x06 \x01(\bR\bhasSpare\x12(\n" +
-	"\aresumes\x18\a \x01(\v2\x0e.coppice.FenceR\aresumes\"S\n" +
+	"\aresumes\x18\a \x01(\v2\x0e.coppice.FenceR\aresumes\x12!\n" +
+	"\fwaited_since\x18\b \x01(\x04R\vwaitedSince\"S\n" +
 	"\tLockRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\x12\x1c\n" +
-	"\texclusive\x18\x03 \x01(\bR\texclusive\"G\n" +
+	"\texclusive\x18\x03 \x01(\bR\texclusive\"`\n" +
 	"\tAwaitLock\x12$\n" +
 	"\x05lease\x18\x01 \x01(\v2\x0e.coppice.LeaseR\x05lease\x12\x14\n" +
-	"\x05claim\x18\x02 \x01(\x04R\x05claim\"u\n" +
+	"\x05claim\x18\x02 \x01(\x04R\x05claim\x12\x17\n" +
+	"\ain_tree\x18\x03 \x01(\bR\x06inTree\"u\n" +
 	"\bTestLock\x12$\n" +
 	"\x05lease\x18\x01 \x01(\v2\x0e.coppice.LeaseR\x05lease\x12!\n" +
 	"\x04lock\x18\x02 \x01(\v2\r.coppice.LockR\x04lock\x12 \n" +

@@ -268,7 +268,7 @@ func (x *Notice) GetPublished() uint64 {
 	return 0
 }
 
-// Question is answered once each of its files whose last close has returned has been finished and unlocked.
+// Question is answered once each of its files whose last close has returned has been finished, and unlocked if it has claims.
 type Question struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Id     uint64                 `protobuf:"varint,1,opt,name=id" json:"id,omitempty"`

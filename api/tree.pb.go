@@ -807,7 +807,10 @@ type Stats struct {
 	DatedMs   int64  `protobuf:"varint,61,opt,name=dated_ms,json=datedMs" json:"dated_ms,omitempty"`
 	// These have only a path and an entry. One is left out if it is no directory, if the caller may not look it up, or
 	// if the server does not have it in memory. So an absence says nothing.
-	Directories   []*Found `protobuf:"bytes,62,rep,name=directories" json:"directories,omitempty"`
+	Directories []*Found `protobuf:"bytes,62,rep,name=directories" json:"directories,omitempty"`
+	// If the read was at a time, this is the date of the version. A later one may have been dated before that time too,
+	// while it waited for the store.
+	TimeMs        int64 `protobuf:"varint,63,opt,name=time_ms,json=timeMs" json:"time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -889,6 +892,13 @@ func (x *Stats) GetDirectories() []*Found {
 		return x.Directories
 	}
 	return nil
+}
+
+func (x *Stats) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
 }
 
 type Found struct {
@@ -1942,6 +1952,9 @@ type Event struct {
 	Kind          Kind                   `protobuf:"varint,7,opt,name=kind,enum=coppice.Kind" json:"kind,omitempty"` // of a put
 	Intact        uint64                 `protobuf:"varint,8,opt,name=intact" json:"intact,omitempty"`               // A patch changed nothing before this offset.
 	Origin        *Origin                `protobuf:"bytes,13,opt,name=origin" json:"origin,omitempty"`
+	Index         uint32                 `protobuf:"varint,14,opt,name=index" json:"index,omitempty"`      // of the change in its version. The two make the id of the item that it puts in the trash, if any.
+	Trashed       bool                   `protobuf:"varint,15,opt,name=trashed" json:"trashed,omitempty"`  // Files that were at or beneath the path have gone to the trash.
+	Restored      string                 `protobuf:"bytes,16,opt,name=restored" json:"restored,omitempty"` // of a put: the id of the item that has left the trash for the path
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2037,6 +2050,27 @@ func (x *Event) GetOrigin() *Origin {
 		return x.Origin
 	}
 	return nil
+}
+
+func (x *Event) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Event) GetTrashed() bool {
+	if x != nil {
+		return x.Trashed
+	}
+	return false
+}
+
+func (x *Event) GetRestored() string {
+	if x != nil {
+		return x.Restored
+	}
+	return ""
 }
 
 type ListVersionsRequest struct {
@@ -2164,9 +2198,11 @@ type ListTrashRequest struct {
 	Path          string                 `protobuf:"bytes,1,opt,name=path" json:"path,omitempty"`   // only what was at or beneath this path; empty for all
 	After         string                 `protobuf:"bytes,2,opt,name=after" json:"after,omitempty"` // the id of an item to resume after, which need not exist
 	NewestFirst   bool                   `protobuf:"varint,3,opt,name=newest_first,json=newestFirst" json:"newest_first,omitempty"`
-	SinceMs       int64                  `protobuf:"varint,4,opt,name=since_ms,json=sinceMs" json:"since_ms,omitempty"` // only what was removed at or after this time
-	Id            string                 `protobuf:"bytes,5,opt,name=id" json:"id,omitempty"`                           // only this item, if set
-	Holders       bool                   `protobuf:"varint,6,opt,name=holders" json:"holders,omitempty"`                // also each directory above the path that took it to the trash
+	SinceMs       int64                  `protobuf:"varint,4,opt,name=since_ms,json=sinceMs" json:"since_ms,omitempty"`          // only what was removed at or after this time
+	Id            string                 `protobuf:"bytes,5,opt,name=id" json:"id,omitempty"`                                    // only this item, if set
+	Holders       bool                   `protobuf:"varint,6,opt,name=holders" json:"holders,omitempty"`                         // also each directory above the path that took it to the trash
+	OnlyExpiry    bool                   `protobuf:"varint,7,opt,name=only_expiry,json=onlyExpiry" json:"only_expiry,omitempty"` // No item is listed. If any has ever expired, there is one answer, with only expired_ms.
+	Displaced     bool                   `protobuf:"varint,8,opt,name=displaced" json:"displaced,omitempty"`                     // also the output of displaced writers of the path, which has ".~VERSION~" after it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2243,6 +2279,20 @@ func (x *ListTrashRequest) GetHolders() bool {
 	return false
 }
 
+func (x *ListTrashRequest) GetOnlyExpiry() bool {
+	if x != nil {
+		return x.OnlyExpiry
+	}
+	return false
+}
+
+func (x *ListTrashRequest) GetDisplaced() bool {
+	if x != nil {
+		return x.Displaced
+	}
+	return false
+}
+
 // TrashItem is one item or, if it has no path, only a sign of how far a listing has looked: it can resume after that id.
 type TrashItem struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -2258,6 +2308,7 @@ type TrashItem struct {
 	HiddenPath    string  `protobuf:"bytes,8,opt,name=hidden_path,json=hiddenPath" json:"hidden_path,omitempty"`
 	Held          *Entry  `protobuf:"bytes,20,opt,name=held" json:"held,omitempty"` // Of a holder: the entry in it that was at the listing's path.
 	Origin        *Origin `protobuf:"bytes,13,opt,name=origin" json:"origin,omitempty"`
+	ExpiredMs     int64   `protobuf:"varint,21,opt,name=expired_ms,json=expiredMs" json:"expired_ms,omitempty"` // Nothing that was removed after this time has expired.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2360,6 +2411,13 @@ func (x *TrashItem) GetOrigin() *Origin {
 		return x.Origin
 	}
 	return nil
+}
+
+func (x *TrashItem) GetExpiredMs() int64 {
+	if x != nil {
+		return x.ExpiredMs
+	}
+	return 0
 }
 
 type SignUploadRequest struct {
@@ -2510,7 +2568,7 @@ var File_api_tree_proto protoreflect.FileDescriptor
 
 const file_api_tree_proto_rawDesc = "" +
 	"\n" +
-	"\x0eapi/tree.proto\x12\acoppice\x1a\x10api/claims.proto\x1a\x10api/copies.proto\x1a\x14api/readleases.proto\x1a\x0fapi/types.proto\x1a\x0fapi/write.proto\x1a\x11api/writers.proto\"8\n" +
+	"\x0eapi/tree.proto\x12\acoppice\x1a\x10api/claims.proto\x1a\x10api/copies.proto\x1a\x14api/readleases.proto\x1a\x10api/sweeps.proto\x1a\x0fapi/types.proto\x1a\x0fapi/write.proto\x1a\x11api/writers.proto\"8\n" +
 	"\bRequests\x12,\n" +
 	"\brequests\x18\x01 \x03(\v2\x10.coppice.RequestR\brequests\"-\n" +
 	"\x0fEncodedRequests\x12\x1a\n" +
@@ -2569,7 +2627,7 @@ const file_api_tree_proto_rawDesc = "" +
 	"\ashallow\x18\x19 \x01(\bR\ashallow\x12\x16\n" +
 	"\x06dating\x18< \x01(\bR\x06dating\x12 \n" +
 	"\vdirectories\x18= \x03(\tR\vdirectories\x12\x16\n" +
-	"\x06nearby\x18> \x01(\bR\x06nearby\"\xe0\x01\n" +
+	"\x06nearby\x18> \x01(\bR\x06nearby\"\xf9\x01\n" +
 	"\x05Stats\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12$\n" +
 	"\x05found\x18\x02 \x03(\v2\x0e.coppice.FoundR\x05found\x12\x13\n" +
@@ -2578,7 +2636,8 @@ const file_api_tree_proto_rawDesc = "" +
 	"\n" +
 	"dated_from\x18< \x01(\x04R\tdatedFrom\x12\x19\n" +
 	"\bdated_ms\x18= \x01(\x03R\adatedMs\x120\n" +
-	"\vdirectories\x18> \x03(\v2\x0e.coppice.FoundR\vdirectories\"\x86\x02\n" +
+	"\vdirectories\x18> \x03(\v2\x0e.coppice.FoundR\vdirectories\x12\x17\n" +
+	"\atime_ms\x18? \x01(\x03R\x06timeMs\"\x86\x02\n" +
 	"\x05Found\x12$\n" +
 	"\x05entry\x18\x01 \x01(\v2\x0e.coppice.EntryR\x05entry\x12$\n" +
 	"\x05error\x18\x02 \x01(\v2\x0e.coppice.ErrorR\x05error\x12 \n" +
@@ -2665,7 +2724,7 @@ const file_api_tree_proto_rawDesc = "" +
 	"from_start\x18\x04 \x01(\bR\tfromStartJ\x04\b\x03\x10\x04\"V\n" +
 	"\x06Events\x12&\n" +
 	"\x06events\x18\x01 \x03(\v2\x0e.coppice.EventR\x06events\x12\x18\n" +
-	"\athrough\x18\x02 \x01(\x04R\athroughJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\xdf\x02\n" +
+	"\athrough\x18\x02 \x01(\x04R\athroughJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\xab\x03\n" +
 	"\x05Event\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x10\n" +
@@ -2675,7 +2734,10 @@ const file_api_tree_proto_rawDesc = "" +
 	"\x04from\x18\x06 \x01(\tR\x04from\x12!\n" +
 	"\x04kind\x18\a \x01(\x0e2\r.coppice.KindR\x04kind\x12\x16\n" +
 	"\x06intact\x18\b \x01(\x04R\x06intact\x12'\n" +
-	"\x06origin\x18\r \x01(\v2\x0f.coppice.OriginR\x06origin\"\\\n" +
+	"\x06origin\x18\r \x01(\v2\x0f.coppice.OriginR\x06origin\x12\x14\n" +
+	"\x05index\x18\x0e \x01(\rR\x05index\x12\x18\n" +
+	"\atrashed\x18\x0f \x01(\bR\atrashed\x12\x1a\n" +
+	"\brestored\x18\x10 \x01(\tR\brestored\"\\\n" +
 	"\x04Type\x12\x14\n" +
 	"\x10TYPE_UNSPECIFIED\x10\x00\x12\a\n" +
 	"\x03PUT\x10\x01\x12\n" +
@@ -2693,14 +2755,17 @@ const file_api_tree_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x17\n" +
 	"\atime_ms\x18\x03 \x01(\x03R\x06timeMs\x12\x10\n" +
 	"\x03who\x18\x04 \x01(\tR\x03who\x12\x12\n" +
-	"\x04path\x18\x05 \x01(\tR\x04path\"\xa4\x01\n" +
+	"\x04path\x18\x05 \x01(\tR\x04path\"\xe3\x01\n" +
 	"\x10ListTrashRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12!\n" +
 	"\fnewest_first\x18\x03 \x01(\bR\vnewestFirst\x12\x19\n" +
 	"\bsince_ms\x18\x04 \x01(\x03R\asinceMs\x12\x0e\n" +
 	"\x02id\x18\x05 \x01(\tR\x02id\x12\x18\n" +
-	"\aholders\x18\x06 \x01(\bR\aholders\"\xa4\x02\n" +
+	"\aholders\x18\x06 \x01(\bR\aholders\x12\x1f\n" +
+	"\vonly_expiry\x18\a \x01(\bR\n" +
+	"onlyExpiry\x12\x1c\n" +
+	"\tdisplaced\x18\b \x01(\bR\tdisplaced\"\xc3\x02\n" +
 	"\tTrashItem\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x18\n" +
@@ -2712,7 +2777,9 @@ const file_api_tree_proto_rawDesc = "" +
 	"\vhidden_path\x18\b \x01(\tR\n" +
 	"hiddenPath\x12\"\n" +
 	"\x04held\x18\x14 \x01(\v2\x0e.coppice.EntryR\x04held\x12'\n" +
-	"\x06origin\x18\r \x01(\v2\x0f.coppice.OriginR\x06origin\"\xdf\x01\n" +
+	"\x06origin\x18\r \x01(\v2\x0f.coppice.OriginR\x06origin\x12\x1d\n" +
+	"\n" +
+	"expired_ms\x18\x15 \x01(\x03R\texpiredMs\"\xdf\x01\n" +
 	"\x11SignUploadRequest\x12/\n" +
 	"\vwrite_lease\x18\x01 \x01(\v2\x0e.coppice.LeaseR\n" +
 	"writeLease\x12&\n" +
@@ -2725,7 +2792,7 @@ const file_api_tree_proto_rawDesc = "" +
 	"\x12SignUploadResponse\x12*\n" +
 	"\x04puts\x18\x01 \x03(\v2\x16.coppice.SignedRequestR\x04puts\x12*\n" +
 	"\x04gets\x18\x05 \x03(\v2\x16.coppice.SignedRequestR\x04gets\x12\x1b\n" +
-	"\tneeds_md5\x18\x06 \x01(\bR\bneedsMd52\xda\x03\n" +
+	"\tneeds_md5\x18\x06 \x01(\bR\bneedsMd52\x97\x04\n" +
 	"\x04Tree\x124\n" +
 	"\aSession\x12\x11.coppice.Requests\x1a\x12.coppice.Responses(\x010\x01\x12-\n" +
 	"\x04List\x12\x14.coppice.ListRequest\x1a\r.coppice.Page0\x01\x124\n" +
@@ -2735,7 +2802,8 @@ const file_api_tree_proto_rawDesc = "" +
 	"\tListTrash\x12\x19.coppice.ListTrashRequest\x1a\x12.coppice.TrashItem0\x01\x12E\n" +
 	"\n" +
 	"SignUpload\x12\x1a.coppice.SignUploadRequest\x1a\x1b.coppice.SignUploadResponse\x128\n" +
-	"\bFindSave\x12\x18.coppice.FindSaveRequest\x1a\x12.coppice.FoundSaveB)Z github.com/coppicefs/coppice/api\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
+	"\bFindSave\x12\x18.coppice.FindSaveRequest\x1a\x12.coppice.FoundSave\x12;\n" +
+	"\tFindSweep\x12\x19.coppice.FindSweepRequest\x1a\x13.coppice.FoundSweepB)Z github.com/coppicefs/coppice/api\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_api_tree_proto_rawDescOnce sync.Once
@@ -2801,7 +2869,9 @@ var file_api_tree_proto_goTypes = []any{
 	(*Origin)(nil),              // 46: coppice.Origin
 	(*Lease)(nil),               // 47: coppice.Lease
 	(*FindSaveRequest)(nil),     // 48: coppice.FindSaveRequest
-	(*FoundSave)(nil),           // 49: coppice.FoundSave
+	(*FindSweepRequest)(nil),    // 49: coppice.FindSweepRequest
+	(*FoundSave)(nil),           // 50: coppice.FoundSave
+	(*FoundSweep)(nil),          // 51: coppice.FoundSweep
 }
 var file_api_tree_proto_depIdxs = []int32{
 	3,  // 0: coppice.Requests.requests:type_name -> coppice.Request
@@ -2866,16 +2936,18 @@ var file_api_tree_proto_depIdxs = []int32{
 	26, // 59: coppice.Tree.ListTrash:input_type -> coppice.ListTrashRequest
 	28, // 60: coppice.Tree.SignUpload:input_type -> coppice.SignUploadRequest
 	48, // 61: coppice.Tree.FindSave:input_type -> coppice.FindSaveRequest
-	4,  // 62: coppice.Tree.Session:output_type -> coppice.Responses
-	17, // 63: coppice.Tree.List:output_type -> coppice.Page
-	19, // 64: coppice.Tree.Diff:output_type -> coppice.Differences
-	22, // 65: coppice.Tree.Watch:output_type -> coppice.Events
-	25, // 66: coppice.Tree.ListVersions:output_type -> coppice.NamedVersion
-	27, // 67: coppice.Tree.ListTrash:output_type -> coppice.TrashItem
-	29, // 68: coppice.Tree.SignUpload:output_type -> coppice.SignUploadResponse
-	49, // 69: coppice.Tree.FindSave:output_type -> coppice.FoundSave
-	62, // [62:70] is the sub-list for method output_type
-	54, // [54:62] is the sub-list for method input_type
+	49, // 62: coppice.Tree.FindSweep:input_type -> coppice.FindSweepRequest
+	4,  // 63: coppice.Tree.Session:output_type -> coppice.Responses
+	17, // 64: coppice.Tree.List:output_type -> coppice.Page
+	19, // 65: coppice.Tree.Diff:output_type -> coppice.Differences
+	22, // 66: coppice.Tree.Watch:output_type -> coppice.Events
+	25, // 67: coppice.Tree.ListVersions:output_type -> coppice.NamedVersion
+	27, // 68: coppice.Tree.ListTrash:output_type -> coppice.TrashItem
+	29, // 69: coppice.Tree.SignUpload:output_type -> coppice.SignUploadResponse
+	50, // 70: coppice.Tree.FindSave:output_type -> coppice.FoundSave
+	51, // 71: coppice.Tree.FindSweep:output_type -> coppice.FoundSweep
+	63, // [63:72] is the sub-list for method output_type
+	54, // [54:63] is the sub-list for method input_type
 	54, // [54:54] is the sub-list for extension type_name
 	54, // [54:54] is the sub-list for extension extendee
 	0,  // [0:54] is the sub-list for field type_name
@@ -2889,6 +2961,7 @@ func file_api_tree_proto_init() {
 	file_api_claims_proto_init()
 	file_api_copies_proto_init()
 	file_api_readleases_proto_init()
+	file_api_sweeps_proto_init()
 	file_api_types_proto_init()
 	file_api_write_proto_init()
 	file_api_writers_proto_init()

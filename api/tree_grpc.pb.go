@@ -27,6 +27,7 @@ const (
 	Tree_ListTrash_FullMethodName    = "/coppice.Tree/ListTrash"
 	Tree_SignUpload_FullMethodName   = "/coppice.Tree/SignUpload"
 	Tree_FindSave_FullMethodName     = "/coppice.Tree/FindSave"
+	Tree_FindSweep_FullMethodName    = "/coppice.Tree/FindSweep"
 )
 
 // TreeClient is the client API for Tree service.
@@ -50,6 +51,8 @@ type TreeClient interface {
 	SignUpload(ctx context.Context, in *SignUploadRequest, opts ...grpc.CallOption) (*SignUploadResponse, error)
 	// FindSave tells whether a save that named its file by path was applied, wherever the file has gone since.
 	FindSave(ctx context.Context, in *FindSaveRequest, opts ...grpc.CallOption) (*FoundSave, error)
+	// FindSweep returns the record of a delete through S3, as of the newest version.
+	FindSweep(ctx context.Context, in *FindSweepRequest, opts ...grpc.CallOption) (*FoundSweep, error)
 }
 
 type treeClient struct {
@@ -188,6 +191,16 @@ func (c *treeClient) FindSave(ctx context.Context, in *FindSaveRequest, opts ...
 	return out, nil
 }
 
+func (c *treeClient) FindSweep(ctx context.Context, in *FindSweepRequest, opts ...grpc.CallOption) (*FoundSweep, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FoundSweep)
+	err := c.cc.Invoke(ctx, Tree_FindSweep_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // TreeServer is the server API for Tree service.
 // All implementations must embed UnimplementedTreeServer
 // for forward compatibility.
@@ -209,6 +222,8 @@ type TreeServer interface {
 	SignUpload(context.Context, *SignUploadRequest) (*SignUploadResponse, error)
 	// FindSave tells whether a save that named its file by path was applied, wherever the file has gone since.
 	FindSave(context.Context, *FindSaveRequest) (*FoundSave, error)
+	// FindSweep returns the record of a delete through S3, as of the newest version.
+	FindSweep(context.Context, *FindSweepRequest) (*FoundSweep, error)
 	mustEmbedUnimplementedTreeServer()
 }
 
@@ -242,6 +257,9 @@ func (UnimplementedTreeServer) SignUpload(context.Context, *SignUploadRequest) (
 }
 func (UnimplementedTreeServer) FindSave(context.Context, *FindSaveRequest) (*FoundSave, error) {
 	return nil, status.Error(codes.Unimplemented, "method FindSave not implemented")
+}
+func (UnimplementedTreeServer) FindSweep(context.Context, *FindSweepRequest) (*FoundSweep, error) {
+	return nil, status.Error(codes.Unimplemented, "method FindSweep not implemented")
 }
 func (UnimplementedTreeServer) mustEmbedUnimplementedTreeServer() {}
 func (UnimplementedTreeServer) testEmbeddedByValue()              {}
@@ -362,6 +380,24 @@ func _Tree_FindSave_Handler(srv interface{}, ctx context.Context, dec func(inter
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Tree_FindSweep_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FindSweepRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TreeServer).FindSweep(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Tree_FindSweep_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TreeServer).FindSweep(ctx, req.(*FindSweepRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Tree_ServiceDesc is the grpc.ServiceDesc for Tree service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -376,6 +412,10 @@ var Tree_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "FindSave",
 			Handler:    _Tree_FindSave_Handler,
+		},
+		{
+			MethodName: "FindSweep",
+			Handler:    _Tree_FindSweep_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -305,6 +305,7 @@ type Entry struct {
 	// This goes up whenever bytes that the file already had are changed, cut off or replaced, and not by an append.
 	// So the id, the generation and the size name a file's bytes.
 	Generation    uint64 `protobuf:"varint,34,opt,name=generation" json:"generation,omitempty"`
+	Entered       uint64 `protobuf:"varint,37,opt,name=entered" json:"entered,omitempty"` // the version in which a move brought it here from another directory; 0 if none did
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -503,6 +504,13 @@ func (x *Entry) GetOpen() uint64 {
 func (x *Entry) GetGeneration() uint64 {
 	if x != nil {
 		return x.Generation
+	}
+	return 0
+}
+
+func (x *Entry) GetEntered() uint64 {
+	if x != nil {
+		return x.Entered
 	}
 	return 0
 }
@@ -1145,7 +1153,7 @@ const file_api_types_proto_rawDesc = "" +
 	"\x04path\x18\x03 \x01(\tR\x04path\x12\x16\n" +
 	"\x06detail\x18\x04 \x01(\tR\x06detail\x12\x1f\n" +
 	"\vbucket_full\x18\x05 \x01(\bR\n" +
-	"bucketFull\"\x8b\x06\n" +
+	"bucketFull\"\xa5\x06\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\r.coppice.KindR\x04kind\x12\x12\n" +
@@ -1175,7 +1183,8 @@ const file_api_types_proto_rawDesc = "" +
 	"\x04open\x18! \x01(\x04R\x04open\x12\x1e\n" +
 	"\n" +
 	"generation\x18\" \x01(\x04R\n" +
-	"generation\x1a8\n" +
+	"generation\x12\x18\n" +
+	"\aentered\x18% \x01(\x04R\aentered\x1a8\n" +
 	"\n" +
 	"AttrsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

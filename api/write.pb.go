@@ -361,6 +361,7 @@ type Op struct {
 	//	*Op_Patch
 	//	*Op_Finish
 	//	*Op_Task
+	//	*Op_NoteSweep
 	Op isOp_Op `protobuf_oneof:"op"`
 	// Bases are found before the write's first operation. If that, or another, moves or removes the base of a later
 	// one, the write is refused as CONFLICT. The source of a Copy from another version cannot have a base.
@@ -596,6 +597,15 @@ func (x *Op) GetTask() *Task {
 	return nil
 }
 
+func (x *Op) GetNoteSweep() *NoteSweep {
+	if x != nil {
+		if x, ok := x.Op.(*Op_NoteSweep); ok {
+			return x.NoteSweep
+		}
+	}
+	return nil
+}
+
 func (x *Op) GetBase() *Ref {
 	if x != nil {
 		return x.Base
@@ -698,6 +708,10 @@ type Op_Task struct {
 	Task *Task `protobuf:"bytes,26,opt,name=task,oneof"`
 }
 
+type Op_NoteSweep struct {
+	NoteSweep *NoteSweep `protobuf:"bytes,37,opt,name=note_sweep,json=noteSweep,oneof"`
+}
+
 func (*Op_Mkdir) isOp_Op() {}
 
 func (*Op_Put) isOp_Op() {}
@@ -739,6 +753,8 @@ func (*Op_Patch) isOp_Op() {}
 func (*Op_Finish) isOp_Op() {}
 
 func (*Op_Task) isOp_Op() {}
+
+func (*Op_NoteSweep) isOp_Op() {}
 
 // Metadata is what a caller may say about a new or existing entry. Unset fields
 // take defaults on a new entry (0644 or 0755, the commit's time) and stay as
@@ -819,7 +835,9 @@ type Defaults struct {
 	Uid   *uint32                `protobuf:"varint,2,opt,name=uid" json:"uid,omitempty"`
 	Gid   *uint32                `protobuf:"varint,3,opt,name=gid" json:"gid,omitempty"`
 	// They are those of a file from which the content is copied, and the entry gets what a Copy of that would.
-	OfSource      bool `protobuf:"varint,4,opt,name=of_source,json=ofSource" json:"of_source,omitempty"`
+	OfSource bool `protobuf:"varint,4,opt,name=of_source,json=ofSource" json:"of_source,omitempty"`
+	// Somebody has chosen the gid, so a setgid directory replaces it only if it would replace that of a Copy.
+	ChosenGroup   bool `protobuf:"varint,5,opt,name=chosen_group,json=chosenGroup" json:"chosen_group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -878,6 +896,13 @@ func (x *Defaults) GetGid() uint32 {
 func (x *Defaults) GetOfSource() bool {
 	if x != nil {
 		return x.OfSource
+	}
+	return false
+}
+
+func (x *Defaults) GetChosenGroup() bool {
+	if x != nil {
+		return x.ChosenGroup
 	}
 	return false
 }
@@ -1877,7 +1902,7 @@ type Copy struct {
 	Force          bool   `protobuf:"varint,6,opt,name=force" json:"force,omitempty"`
 	SpareDirectory bool   `protobuf:"varint,20,opt,name=spare_directory,json=spareDirectory" json:"spare_directory,omitempty"` // replace only a file or symlink, as a Put does
 	// The top of a copy to another path has its source's owner, group and mode. But it takes the group of a setgid
-	// directory, and a file that is copied over a file keeps the old one's, less the rights of group or others if
+	// directory, unless its mode makes the group decide who may read or enter. A file that is copied over a file keeps the old one's, less the rights of group or others if
 	// they could not read the source; if its group could not, it has the source's owner. With this it has the source's in any case.
 	SameOwner bool `protobuf:"varint,22,opt,name=same_owner,json=sameOwner" json:"same_owner,omitempty"`
 	// If this is set, the top has the owner, group and mode that a Put or Mkdir with these defaults would give it.
@@ -2090,7 +2115,7 @@ type Look struct {
 	// With 0, all count.
 	Depth uint32 `protobuf:"varint,2,opt,name=depth" json:"depth,omitempty"`
 	// These are versions for the entry's directory, the one above that, and so on. The removal is also refused if the entry
-	// has come into one of those from outside it, after its version. With 0 there is no such test.
+	// has come into one of those from another directory, after its version. With 0 there is no such test.
 	Entered       []uint64 `protobuf:"varint,3,rep,packed,name=entered" json:"entered,omitempty"`
 	Recent        *Recent  `protobuf:"bytes,4,opt,name=recent" json:"recent,omitempty"` // It is set if the remover's listing is not known.
 	unknownFields protoimpl.UnknownFields
@@ -2159,8 +2184,9 @@ func (x *Look) GetRecent() *Recent {
 // Time in which nobody could commit does not count.
 type Recent struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Known         uint64                 `protobuf:"varint,1,opt,name=known" json:"known,omitempty"` // The remover knows of the moves up to this version, so those do not count.
-	Depth         uint32                 `protobuf:"varint,2,opt,name=depth" json:"depth,omitempty"` // This is as in Look.
+	Known         uint64                 `protobuf:"varint,1,opt,name=known" json:"known,omitempty"`                          // The remover knows of the moves up to this version, so those do not count.
+	Depth         uint32                 `protobuf:"varint,2,opt,name=depth" json:"depth,omitempty"`                          // This is as in Look.
+	EarlierMs     uint64                 `protobuf:"varint,3,opt,name=earlier_ms,json=earlierMs" json:"earlier_ms,omitempty"` // The delete began so long ago, and the moves count that were recent then or have come since.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2205,6 +2231,13 @@ func (x *Recent) GetKnown() uint64 {
 func (x *Recent) GetDepth() uint32 {
 	if x != nil {
 		return x.Depth
+	}
+	return 0
+}
+
+func (x *Recent) GetEarlierMs() uint64 {
+	if x != nil {
+		return x.EarlierMs
 	}
 	return 0
 }
@@ -2405,7 +2438,7 @@ type NameVersion struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name" json:"name,omitempty"`        // as an entry's name, and neither a number nor a time after "@"
 	Version       uint64                 `protobuf:"varint,2,opt,name=version" json:"version,omitempty"` // 0 for the version that this write makes
-	Path          string                 `protobuf:"bytes,3,opt,name=path" json:"path,omitempty"`        // If it is set, only this directory is kept. With version 0 it must exist.
+	Path          string                 `protobuf:"bytes,3,opt,name=path" json:"path,omitempty"`        // If it is set, only this directory is kept. That version must have it.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2789,7 +2822,7 @@ var File_api_write_proto protoreflect.FileDescriptor
 
 const file_api_write_proto_rawDesc = "" +
 	"\n" +
-	"\x0fapi/write.proto\x12\acoppice\x1a\x10api/claims.proto\x1a\x10api/opened.proto\x1a\x14api/readleases.proto\x1a\x0fapi/tasks.proto\x1a\x0fapi/types.proto\x1a\x11api/writers.proto\"\xe2\x02\n" +
+	"\x0fapi/write.proto\x12\acoppice\x1a\x10api/claims.proto\x1a\x10api/opened.proto\x1a\x14api/readleases.proto\x1a\x10api/sweeps.proto\x1a\x0fapi/tasks.proto\x1a\x0fapi/types.proto\x1a\x11api/writers.proto\"\xe2\x02\n" +
 	"\x05Write\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\fR\x06client\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x18\n" +
@@ -2816,7 +2849,7 @@ const file_api_write_proto_rawDesc = "" +
 	" \x01(\v2\x0e.coppice.EntryR\x05entry\x12\x12\n" +
 	"\x04path\x18\v \x01(\tR\x04path\x12'\n" +
 	"\x06notice\x18\t \x01(\v2\x0f.coppice.NoticeR\x06notice\x12\x1a\n" +
-	"\bunstored\x18\x0e \x01(\x04R\bunstored\"\xe1\b\n" +
+	"\bunstored\x18\x0e \x01(\x04R\bunstored\"\x96\t\n" +
 	"\x02Op\x12&\n" +
 	"\x05mkdir\x18\x01 \x01(\v2\x0e.coppice.MkdirH\x00R\x05mkdir\x12 \n" +
 	"\x03put\x18\x02 \x01(\v2\f.coppice.PutH\x00R\x03put\x12#\n" +
@@ -2843,7 +2876,9 @@ const file_api_write_proto_rawDesc = "" +
 	"\fnote_silence\x18$ \x01(\v2\x14.coppice.NoteSilenceH\x00R\vnoteSilence\x12&\n" +
 	"\x05patch\x18\x18 \x01(\v2\x0e.coppice.PatchH\x00R\x05patch\x12)\n" +
 	"\x06finish\x18\x19 \x01(\v2\x0f.coppice.FinishH\x00R\x06finish\x12#\n" +
-	"\x04task\x18\x1a \x01(\v2\r.coppice.TaskH\x00R\x04task\x12 \n" +
+	"\x04task\x18\x1a \x01(\v2\r.coppice.TaskH\x00R\x04task\x123\n" +
+	"\n" +
+	"note_sweep\x18% \x01(\v2\x12.coppice.NoteSweepH\x00R\tnoteSweep\x12 \n" +
 	"\x04base\x18( \x01(\v2\f.coppice.RefR\x04base\x12%\n" +
 	"\ato_base\x18) \x01(\v2\f.coppice.RefR\x06toBaseB\x04\n" +
 	"\x02opJ\x04\b!\x10\"\"\xe4\x01\n" +
@@ -2855,12 +2890,13 @@ const file_api_write_proto_rawDesc = "" +
 	"\n" +
 	"AttrsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"t\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x97\x01\n" +
 	"\bDefaults\x12\x19\n" +
 	"\x04mode\x18\x01 \x01(\rB\x05\xaa\x01\x02\b\x01R\x04mode\x12\x17\n" +
 	"\x03uid\x18\x02 \x01(\rB\x05\xaa\x01\x02\b\x01R\x03uid\x12\x17\n" +
 	"\x03gid\x18\x03 \x01(\rB\x05\xaa\x01\x02\b\x01R\x03gid\x12\x1b\n" +
-	"\tof_source\x18\x04 \x01(\bR\bofSource\"d\n" +
+	"\tof_source\x18\x04 \x01(\bR\bofSource\x12!\n" +
+	"\fchosen_group\x18\x05 \x01(\bR\vchosenGroup\"d\n" +
 	"\x05Mkdir\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x18\n" +
 	"\aparents\x18\x02 \x01(\bR\aparents\x12-\n" +
@@ -2972,10 +3008,12 @@ const file_api_write_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05depth\x18\x02 \x01(\rR\x05depth\x12\x18\n" +
 	"\aentered\x18\x03 \x03(\x04R\aentered\x12'\n" +
-	"\x06recent\x18\x04 \x01(\v2\x0f.coppice.RecentR\x06recent\"4\n" +
+	"\x06recent\x18\x04 \x01(\v2\x0f.coppice.RecentR\x06recent\"S\n" +
 	"\x06Recent\x12\x14\n" +
 	"\x05known\x18\x01 \x01(\x04R\x05known\x12\x14\n" +
-	"\x05depth\x18\x02 \x01(\rR\x05depth\"\xe5\x01\n" +
+	"\x05depth\x18\x02 \x01(\rR\x05depth\x12\x1d\n" +
+	"\n" +
+	"earlier_ms\x18\x03 \x01(\x04R\tearlierMs\"\xe5\x01\n" +
 	"\x06Update\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12-\n" +
 	"\bmetadata\x18\x02 \x01(\v2\x11.coppice.MetadataR\bmetadata\x12$\n" +
@@ -3075,16 +3113,17 @@ var file_api_write_proto_goTypes = []any{
 	(*NoteSilence)(nil),    // 39: coppice.NoteSilence
 	(*Finish)(nil),         // 40: coppice.Finish
 	(*Task)(nil),           // 41: coppice.Task
-	(*Reference)(nil),      // 42: coppice.Reference
-	(*Lease)(nil),          // 43: coppice.Lease
-	(*Chunk)(nil),          // 44: coppice.Chunk
-	(*FileAt)(nil),         // 45: coppice.FileAt
-	(*Save)(nil),           // 46: coppice.Save
-	(*At)(nil),             // 47: coppice.At
-	(Save_Result)(0),       // 48: coppice.Save.Result
-	(Kind)(0),              // 49: coppice.Kind
-	(*Quota)(nil),          // 50: coppice.Quota
-	(*Opened)(nil),         // 51: coppice.Opened
+	(*NoteSweep)(nil),      // 42: coppice.NoteSweep
+	(*Reference)(nil),      // 43: coppice.Reference
+	(*Lease)(nil),          // 44: coppice.Lease
+	(*Chunk)(nil),          // 45: coppice.Chunk
+	(*FileAt)(nil),         // 46: coppice.FileAt
+	(*Save)(nil),           // 47: coppice.Save
+	(*At)(nil),             // 48: coppice.At
+	(Save_Result)(0),       // 49: coppice.Save.Result
+	(Kind)(0),              // 50: coppice.Kind
+	(*Quota)(nil),          // 51: coppice.Quota
+	(*Opened)(nil),         // 52: coppice.Opened
 }
 var file_api_write_proto_depIdxs = []int32{
 	3,  // 0: coppice.Write.ops:type_name -> coppice.Op
@@ -3117,42 +3156,43 @@ var file_api_write_proto_depIdxs = []int32{
 	9,  // 27: coppice.Op.patch:type_name -> coppice.Patch
 	40, // 28: coppice.Op.finish:type_name -> coppice.Finish
 	41, // 29: coppice.Op.task:type_name -> coppice.Task
-	33, // 30: coppice.Op.base:type_name -> coppice.Ref
-	33, // 31: coppice.Op.to_base:type_name -> coppice.Ref
-	28, // 32: coppice.Metadata.attrs:type_name -> coppice.Metadata.AttrsEntry
-	5,  // 33: coppice.Metadata.defaults:type_name -> coppice.Defaults
-	4,  // 34: coppice.Mkdir.metadata:type_name -> coppice.Metadata
-	4,  // 35: coppice.Put.metadata:type_name -> coppice.Metadata
-	8,  // 36: coppice.Put.upload:type_name -> coppice.Upload
-	42, // 37: coppice.Put.reference:type_name -> coppice.Reference
-	43, // 38: coppice.Upload.write_lease:type_name -> coppice.Lease
-	44, // 39: coppice.Upload.chunks:type_name -> coppice.Chunk
-	10, // 40: coppice.Patch.edits:type_name -> coppice.Edit
-	4,  // 41: coppice.Patch.metadata:type_name -> coppice.Metadata
-	45, // 42: coppice.Patch.from_file:type_name -> coppice.FileAt
-	46, // 43: coppice.Patch.save:type_name -> coppice.Save
-	11, // 44: coppice.Edit.chunk:type_name -> coppice.ChunkRange
-	12, // 45: coppice.Edit.file:type_name -> coppice.FileRange
-	43, // 46: coppice.ChunkRange.write_lease:type_name -> coppice.Lease
-	44, // 47: coppice.ChunkRange.chunk:type_name -> coppice.Chunk
-	47, // 48: coppice.FileRange.at:type_name -> coppice.At
-	48, // 49: coppice.Patched.result:type_name -> coppice.Save.Result
-	47, // 50: coppice.Copy.at:type_name -> coppice.At
-	5,  // 51: coppice.Copy.as_put:type_name -> coppice.Defaults
-	0,  // 52: coppice.Copy.draft:type_name -> coppice.Copy.Draft
-	49, // 53: coppice.Remove.only:type_name -> coppice.Kind
-	17, // 54: coppice.Remove.look:type_name -> coppice.Look
-	18, // 55: coppice.Look.recent:type_name -> coppice.Recent
-	4,  // 56: coppice.Update.metadata:type_name -> coppice.Metadata
-	50, // 57: coppice.Update.quota:type_name -> coppice.Quota
-	51, // 58: coppice.Update.opened:type_name -> coppice.Opened
-	43, // 59: coppice.RenewLease.lease:type_name -> coppice.Lease
-	43, // 60: coppice.DropLease.lease:type_name -> coppice.Lease
-	61, // [61:61] is the sub-list for method output_type
-	61, // [61:61] is the sub-list for method input_type
-	61, // [61:61] is the sub-list for extension type_name
-	61, // [61:61] is the sub-list for extension extendee
-	0,  // [0:61] is the sub-list for field type_name
+	42, // 30: coppice.Op.note_sweep:type_name -> coppice.NoteSweep
+	33, // 31: coppice.Op.base:type_name -> coppice.Ref
+	33, // 32: coppice.Op.to_base:type_name -> coppice.Ref
+	28, // 33: coppice.Metadata.attrs:type_name -> coppice.Metadata.AttrsEntry
+	5,  // 34: coppice.Metadata.defaults:type_name -> coppice.Defaults
+	4,  // 35: coppice.Mkdir.metadata:type_name -> coppice.Metadata
+	4,  // 36: coppice.Put.metadata:type_name -> coppice.Metadata
+	8,  // 37: coppice.Put.upload:type_name -> coppice.Upload
+	43, // 38: coppice.Put.reference:type_name -> coppice.Reference
+	44, // 39: coppice.Upload.write_lease:type_name -> coppice.Lease
+	45, // 40: coppice.Upload.chunks:type_name -> coppice.Chunk
+	10, // 41: coppice.Patch.edits:type_name -> coppice.Edit
+	4,  // 42: coppice.Patch.metadata:type_name -> coppice.Metadata
+	46, // 43: coppice.Patch.from_file:type_name -> coppice.FileAt
+	47, // 44: coppice.Patch.save:type_name -> coppice.Save
+	11, // 45: coppice.Edit.chunk:type_name -> coppice.ChunkRange
+	12, // 46: coppice.Edit.file:type_name -> coppice.FileRange
+	44, // 47: coppice.ChunkRange.write_lease:type_name -> coppice.Lease
+	45, // 48: coppice.ChunkRange.chunk:type_name -> coppice.Chunk
+	48, // 49: coppice.FileRange.at:type_name -> coppice.At
+	49, // 50: coppice.Patched.result:type_name -> coppice.Save.Result
+	48, // 51: coppice.Copy.at:type_name -> coppice.At
+	5,  // 52: coppice.Copy.as_put:type_name -> coppice.Defaults
+	0,  // 53: coppice.Copy.draft:type_name -> coppice.Copy.Draft
+	50, // 54: coppice.Remove.only:type_name -> coppice.Kind
+	17, // 55: coppice.Remove.look:type_name -> coppice.Look
+	18, // 56: coppice.Look.recent:type_name -> coppice.Recent
+	4,  // 57: coppice.Update.metadata:type_name -> coppice.Metadata
+	51, // 58: coppice.Update.quota:type_name -> coppice.Quota
+	52, // 59: coppice.Update.opened:type_name -> coppice.Opened
+	44, // 60: coppice.RenewLease.lease:type_name -> coppice.Lease
+	44, // 61: coppice.DropLease.lease:type_name -> coppice.Lease
+	62, // [62:62] is the sub-list for method output_type
+	62, // [62:62] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_api_write_proto_init() }
@@ -3163,6 +3203,7 @@ func file_api_write_proto_init() {
 	file_api_claims_proto_init()
 	file_api_opened_proto_init()
 	file_api_readleases_proto_init()
+	file_api_sweeps_proto_init()
 	file_api_tasks_proto_init()
 	file_api_types_proto_init()
 	file_api_writers_proto_init()
@@ -3188,6 +3229,7 @@ func file_api_write_proto_init() {
 		(*Op_Patch)(nil),
 		(*Op_Finish)(nil),
 		(*Op_Task)(nil),
+		(*Op_NoteSweep)(nil),
 	}
 	file_api_write_proto_msgTypes[6].OneofWrappers = []any{
 		(*Put_Data)(nil),

@@ -15,6 +15,10 @@ const (
 // Appends reports whether any edit of p goes at the end of the file.
 func (p *Patch) Appends() bool { return slices.ContainsFunc(p.GetEdits(), (*Edit).GetAppend) }
 
+// ForgottenWriter is the detail of the refusal that Save.since describes.
+var ForgottenWriter = fmt.Sprintf(
+	"over %d others have written it since, so it no longer tells whether an earlier try was applied", MaxWriters)
+
 // OnlyAppends reports whether p has edits, and all of them go at the end of the file.
 func (p *Patch) OnlyAppends() bool {
 	return len(p.GetEdits()) > 0 && !slices.ContainsFunc(p.GetEdits(), func(edit *Edit) bool {

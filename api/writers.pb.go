@@ -471,7 +471,10 @@ type Sent struct {
 	// if nobody else has changed the content.
 	LocksAt []byte `protobuf:"bytes,8,opt,name=locks_at,json=locksAt" json:"locks_at,omitempty"`
 	// Patched.base_content of the last such save. It is 0 if the home then had changes that the writer had not seen.
-	Content       uint64 `protobuf:"fixed64,9,opt,name=content" json:"content,omitempty"`
+	Content uint64 `protobuf:"fixed64,9,opt,name=content" json:"content,omitempty"`
+	// Old edits have been left out, since they are too many. Save.partial is set only for that reason, and so does not
+	// count if the home has them.
+	Abridged      bool `protobuf:"varint,10,opt,name=abridged" json:"abridged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -567,6 +570,13 @@ func (x *Sent) GetContent() uint64 {
 		return x.Content
 	}
 	return 0
+}
+
+func (x *Sent) GetAbridged() bool {
+	if x != nil {
+		return x.Abridged
+	}
+	return false
 }
 
 // FileAt is a file as it was at a version.
@@ -848,7 +858,7 @@ const file_api_writers_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\x04R\x04size\"\xe8\x01\n" +
+	"\x04size\x18\x02 \x01(\x04R\x04size\"\x84\x02\n" +
 	"\x04Sent\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05edits\x18\x02 \x03(\rR\x05edits\x12\x16\n" +
@@ -859,7 +869,9 @@ const file_api_writers_proto_rawDesc = "" +
 	"\x06parted\x18\x06 \x01(\bR\x06parted\x12\x12\n" +
 	"\x04asks\x18\a \x01(\bR\x04asks\x12\x19\n" +
 	"\blocks_at\x18\b \x01(\fR\alocksAt\x12\x18\n" +
-	"\acontent\x18\t \x01(\x06R\acontent\"6\n" +
+	"\acontent\x18\t \x01(\x06R\acontent\x12\x1a\n" +
+	"\babridged\x18\n" +
+	" \x01(\bR\babridged\"6\n" +
 	"\x06FileAt\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"L\n" +

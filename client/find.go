@@ -34,7 +34,7 @@ type FindOptions struct {
 }
 
 // Find yields the entries at or beneath a path that meet some conditions, depth first and all from one version.
-// Their names are full paths. It skips the directories whose totals and versions rule them out.
+// Their names are full paths. It skips what Walk does, and the directories whose totals and versions rule them out.
 // If it has had to leave out entries from before format 6 whose age nothing tells, it ends with ErrExpired.
 func (v View) Find(ctx context.Context, top string, o FindOptions) iter.Seq2[Info, error] {
 	return func(yield func(Info, error) bool) {
@@ -70,6 +70,7 @@ type search struct {
 	view  View
 	top   string
 	old   uint64 // Nothing that last changed in this version, or before, is Newer.
+	oldMs int64  // This is that version's date, if it is known.
 	parts chan chan Info
 
 	// Every version after these is known to be later than Older, or than Newer.
@@ -148,6 +149,9 @@ func (s *search) visit(ctx context.Context, p string, info Info) error {
 	for child, err := range s.view.List(ctx, p, ListOptions{}) {
 		if err != nil {
 			return err
+		}
+		if api.InStage(child.Name) {
+			continue
 		}
 		if err := s.visit(ctx, api.Join(p, child.Name), child); err != nil {
 			return err

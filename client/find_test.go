@@ -19,6 +19,27 @@ func TestFindDatesAnEntryOfFormat5ByItsVersion(t *testing.T) {
 	}
 }
 
+func TestFindTakesForNewerWhatADelayedCommitHasBrought(t *testing.T) {
+	then := time.Unix(1000, 0) // Version 6 had been dated, but readers still saw version 5.
+	s := search{FindOptions: FindOptions{Newer: then}, old: 5, pastNewer: 5}
+	if !s.matches("/f", &Entry{Kind: api.Kind_FILE, MtimeNs: 1, CtimeNs: then.UnixNano() - 5e9, Attached: 6, Changed: 6}) {
+		t.Error("a search before that time could not find the file, and one for what is newer does not")
+	}
+}
+
+func TestFindTakesForNewerWhatADelayedCommitHasEdited(t *testing.T) {
+	const oldMs = 990_000
+	s := search{FindOptions: FindOptions{Newer: time.Unix(1000, 0)}, old: 5, pastNewer: 5, oldMs: oldMs}
+	for _, kind := range []api.Kind{api.Kind_FILE, api.Kind_DIRECTORY} {
+		// The one that has the older date was only finished in version 6, or had a change beneath it.
+		for changedMs, want := range map[int64]bool{oldMs: false, oldMs + 1: true} {
+			if s.matches("/f", &Entry{Kind: kind, MtimeNs: 1, CtimeNs: changedMs * 1e6, Attached: 2, Changed: 6}) != want {
+				t.Errorf("a %v that changed at %d should be newer: %t", kind, changedMs, want)
+			}
+		}
+	}
+}
+
 func TestFindLeavesOutAndCountsWhatNothingDates(t *testing.T) {
 	then := time.Unix(1000, 0) // The history starts later, at version 5.
 	for _, s := range []*search{

@@ -23,6 +23,11 @@ func (s *search) readTimes(ctx context.Context) (err error) {
 	}
 	if exactNewer {
 		s.old = s.pastNewer
+		then, err := c.AtTime(s.Newer.Add(-time.Millisecond)).stat(ctx, []string{"/"})
+		if err != nil && !errors.Is(err, ErrExpired) {
+			return err
+		}
+		s.oldMs = then.GetTimeMs()
 	}
 	s.pastOlder, exactOlder, err = c.versionBefore(ctx, s.Older)
 	if err != nil && !errors.Is(err, ErrInvalid) { // That time may not have come yet.
@@ -79,16 +84,14 @@ func (s *search) changeTime(e *Entry) time.Time {
 	if version > s.pastOlder && changed.Before(s.Older) {
 		changed = s.Older
 	}
-	if e.Attached > s.pastNewer && changed.Before(s.Newer) {
-		changed = s.Newer
-	}
 	return changed
 }
 
 // meetsTimes reports whether an entry is known to meet Newer and Older. It counts one of which nothing tells.
 func (s *search) meetsTimes(e *Entry) bool {
 	changed := s.changeTime(e)
-	tooOld := changed.Before(s.Newer)
+	// The history knows better, if the entry is undated or its commit had to wait for the store.
+	tooOld := changed.Before(s.Newer) && e.Attached <= s.pastNewer && !s.wasDelayed(e)
 	switch {
 	case !s.Older.IsZero() && !changed.Before(s.Older):
 		return false
@@ -97,6 +100,13 @@ func (s *search) meetsTimes(e *Entry) bool {
 		return false
 	}
 	return !tooOld
+}
+
+// wasDelayed reports whether a change that is dated before Newer was made by a version that nobody could see by then.
+// Changed alone does not tell, since it also counts what is beneath a directory, and the finish of a file.
+func (s *search) wasDelayed(e *Entry) bool {
+	changedMs := e.CtimeNs / 1e6
+	return s.oldMs != 0 && s.oldMs < changedMs && changedMs < s.Newer.UnixMilli() && !s.mayBeUndated(e)
 }
 
 func (s *search) mayBeUndated(e *Entry) bool {

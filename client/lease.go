@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"github.com/coppicefs/coppice/api"
@@ -12,8 +13,9 @@ import (
 // Pin keeps one version readable until it is released, or its process ends.
 type Pin struct {
 	View
-	version uint64
-	stop    func() conn.Lease
+	version  uint64
+	stop     func() conn.Lease
+	released atomic.Bool
 }
 
 // Pin holds a version (0 for the tree as it is now), and renews the hold in the background.
@@ -39,9 +41,13 @@ func (c *Client) PinFor(ctx context.Context, version uint64, duration time.Durat
 // Number returns the version that is pinned.
 func (p *Pin) Number() uint64 { return p.version }
 
-// Release lets the version go. If that fails, the pin expires by itself.
+// Release lets the version go, once the client's files that are open in it have been closed.
+// If that fails, the pin expires by itself.
 func (p *Pin) Release(ctx context.Context) error {
-	return p.stop().Drop(ctx)
+	if p.released.Swap(true) {
+		return nil
+	}
+	return p.client.conn.ReleasePin(ctx, p.version, p.stop)
 }
 
 // Hold is a pin for reads that are mostly brief: it returns the view's version,

@@ -2,8 +2,6 @@ package client_test
 
 import (
 	"io/fs"
-	"maps"
-	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -23,61 +21,6 @@ func TestAPinIsRenewedUntilItHasExpired(t *testing.T) {
 			t.Fatalf("want a pin taken and three renewals; got %v", writes)
 		}
 	})
-}
-
-func TestAPinThatExpiredWhileItsClientWasAwayIsTakenAgain(t *testing.T) {
-	for name, pin := range map[string]func(*testing.T, *client.Client) (release func()){
-		"Pin": func(t *testing.T, c *client.Client) func() {
-			p, err := c.Pin(t.Context(), 7)
-			ok(t, err)
-			return func() { ok(t, p.Release(t.Context())) }
-		},
-		"Hold": func(t *testing.T, c *client.Client) func() {
-			_, release, err := c.At(7).Hold(t.Context())
-			ok(t, err)
-			return release
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				s := newStage(t, "a")
-				pinned := map[uint64]uint64{} // by nonce
-				s.answer = func(a *actor, r *api.Request) *api.Response {
-					if r.GetWrite() == nil {
-						return found(7)
-					}
-					op := r.GetWrite().GetOps()[0]
-					if renew := op.GetRenewLease(); renew != nil && pinned[renew.GetLease().GetNonce()] == 0 {
-						return outcome(11, client.ErrExpired)
-					}
-					if take := op.GetTakeLease(); take != nil {
-						pinned[take.GetNonce()] = take.GetVersion()
-					}
-					delete(pinned, op.GetDropLease().GetLease().GetNonce())
-					return applied(11)
-				}
-				wantPinned := func(want ...uint64) {
-					s.locked(func() {
-						if got := slices.Collect(maps.Values(pinned)); !slices.Equal(got, want) {
-							t.Errorf("%v are pinned, want %v", got, want)
-						}
-					})
-				}
-				release := pin(t, s.dial())
-				time.Sleep(10 * time.Second)
-				s.locked(func() { s.servers["a"].frozen = true })
-				time.Sleep(3 * time.Minute)
-				s.locked(func() {
-					s.servers["a"].frozen = false
-					clear(pinned)
-				})
-				time.Sleep(time.Minute)
-				wantPinned(7)
-				release()
-				wantPinned()
-			})
-		})
-	}
 }
 
 func TestADirectoryThatIsReadSlowlyPinsItsVersion(t *testing.T) {

@@ -20,8 +20,15 @@ func (v View) List(ctx context.Context, path string, o ListOptions) iter.Seq2[In
 }
 
 // Walk yields all that is beneath a directory, depth first. Names are paths below it.
+// Unlike a recursive List, it leaves out what tasks of `coppice run` have yet to publish.
 func (v View) Walk(ctx context.Context, path string) iter.Seq2[Info, error] {
-	return v.List(ctx, path, ListOptions{Recursive: true})
+	return func(yield func(Info, error) bool) {
+		for info, err := range v.List(ctx, path, ListOptions{Recursive: true}) {
+			if !api.InStage(info.GetName()) && !yield(info, err) {
+				return
+			}
+		}
+	}
 }
 
 // Pages is List in batches. There is always a first page, so it also tells the

@@ -20,6 +20,7 @@ type (
 // A client that dies, closes, or is out of reach for some seconds loses its locks. From then on all
 // its writes fail with [ErrFenced], including those already on their way, until it has called Close on
 // each lock that it lost. So nothing that it did under a lock lands after another owner was granted that.
+// It also loses them if another client removes a file that it has locked, or moves something over that.
 //
 // A Lock is safe for concurrent use.
 type Lock struct {
@@ -37,7 +38,7 @@ const (
 
 // NewLock returns an owner that holds nothing. It costs no request.
 func (c *Client) NewLock(kind LockKind) *Lock {
-	return &Lock{c.conn.NewLock(kind == Flock)}
+	return &Lock{c.conn.NewLockByPath(kind == Flock)}
 }
 
 // LockOptions adjusts Acquire. By default it takes an exclusive lock on the whole file, or fails at once.
@@ -46,6 +47,7 @@ type LockOptions struct {
 	Offset uint64
 	Length uint64 // 0 means up to the end, however long the file grows
 	// Wait queues behind those who asked before, for as long as the context lasts. Deadlocks are not detected.
+	// If the file is removed or replaced meanwhile, the owner asks for what is at the path by then.
 	Wait bool
 	// Base, if it is set, is the entry that the path starts from, wherever that is now.
 	Base *api.Ref

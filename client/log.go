@@ -11,9 +11,6 @@ import (
 	"github.com/coppicefs/coppice/api"
 )
 
-// maxMoves is through how many moves a log is followed, in each direction.
-const maxMoves = 32
-
 // Log returns the last changes at or beneath a path that the history still has, up to a limit, the oldest first.
 //
 // If something was moved to the path, its changes at its former places are included. If the last thing there was
@@ -76,6 +73,24 @@ type trail struct {
 	limit  int
 }
 
+// moves are those that a trail has followed in one direction.
+type moves map[moveKey]bool
+
+type moveKey struct {
+	version  uint64
+	from, to string
+}
+
+// add fails if the trail would go round in a circle, since equal events of one version cannot be told apart.
+func (m moves) add(e *Event) error {
+	key := moveKey{e.Version, e.From, e.Path}
+	if m[key] {
+		return api.Errorf(ErrInvalid, e.From, "it cannot be followed through version %d, which has the same move twice", e.Version)
+	}
+	m[key] = true
+	return nil
+}
+
 // vacates reports whether an event takes away what is at a path.
 func vacates(e *Event, path string) bool {
 	moved := e.Type == api.Event_MOVE && api.Within(path, e.From)
@@ -93,12 +108,15 @@ func lastIndex(events []*Event, matches func(*Event) bool) int {
 
 // before returns the events at the former places of what was last moved to a path, given those of the path itself.
 func (t trail) before(ctx context.Context, path string, events []*Event) (earlier []*Event, err error) {
-	for range maxMoves {
+	for followed := (moves{}); len(earlier) < t.limit; {
 		i := lastIndex(events, func(e *Event) bool { return e.Type == api.Event_MOVE && api.Within(path, e.Path) })
 		if i < 0 {
 			break
 		}
 		move := events[i]
+		if err := followed.add(move); err != nil {
+			return nil, err
+		}
 		path = move.From + path[len(move.Path):]
 		if events, err = t.eventsAt(ctx, path, leg{through: move.Version, leaves: move}); err != nil {
 			return earlier, unlessDenied(err)
@@ -112,13 +130,13 @@ func (t trail) before(ctx context.Context, path string, events []*Event) (earlie
 
 // after returns the events at the later places of what the last of a path's events has moved away.
 func (t trail) after(ctx context.Context, path string, events []*Event, now uint64) (later []*Event, err error) {
-	for range maxMoves {
-		if len(events) == 0 {
-			break
-		}
+	for followed := (moves{}); len(events) > 0; {
 		move := events[len(events)-1]
 		if move.Type != api.Event_MOVE || !vacates(move, path) {
 			break
+		}
+		if err := followed.add(move); err != nil {
+			return nil, err
 		}
 		path = move.Path + path[len(move.From):]
 		if events, err = t.eventsAt(ctx, path, leg{arrives: move, through: now}); err != nil {

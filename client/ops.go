@@ -84,13 +84,6 @@ func (c *Client) NameVersion(ctx context.Context, name string, version uint64) (
 // NameDirectory is NameVersion for one directory. It needs rights only there, and keeps nothing else:
 // at that name, other paths fail with ErrExpired.
 func (c *Client) NameDirectory(ctx context.Context, name, path string, version uint64) (uint64, error) {
-	if version != 0 && path != "/" { // The committer does not look into an earlier version.
-		for _, err := range c.At(version).List(ctx, path, ListOptions{Limit: 1}) {
-			if err != nil {
-				return 0, err
-			}
-		}
-	}
 	return c.Begin().NameDirectory(name, path, version).Commit(ctx)
 }
 

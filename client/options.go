@@ -13,7 +13,7 @@ type Metadata struct {
 	ModTime time.Time         // by default, that of the commit
 	Attrs   map[string][]byte // merged into the entry's; an empty value removes one
 	// Defaults count only for a new entry. They give way to what it inherits from a replaced file or a setgid
-	// directory.
+	// directory, but see Defaults.ChosenGroup.
 	Defaults *api.Defaults
 }
 

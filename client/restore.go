@@ -20,28 +20,11 @@ type RestoreOptions struct {
 	To string // If it is set, this takes the place of the path. It may end in a slash only if that was a directory.
 	// If From is set, what was there in that version and has been removed since comes back, to the place that
 	// it had then. A version that has left the history is ErrExpired: use Since. A file that went with a newer directory
-	// cannot be placed. Its item is Left, and the error is ErrConflict.
+	// cannot be placed. Its item is Left, and the error is ErrConflict. If an item is Gone, the others come back, and
+	// the error is ErrExpired.
 	From uint64
 	// If Since is set, all that anybody has removed since then comes back, even what was made later.
 	Since time.Time
-}
-
-// Restored says what RestorePath has done.
-type Restored struct {
-	From     uint64   // The removals after this version were undone.
-	ID       string   // This is the newest item that was chosen.
-	Items    int      // So many have come back.
-	Version  uint64   // The last of them came back in this version.
-	Occupied []string // The items for these paths stay in the trash, since something is in their way.
-	// Left has the items from after From that stay in the trash, oldest first. Besides those of Occupied, these are
-	// what was removed from a path that was then used again, or from a directory before that was removed whole.
-	Left []*TrashItem
-	// Shut has the items that came back open only to their owners, since their directories may have been private.
-	Shut []*TrashItem
-	// Older counts what was removed from the directory up to From. It is zero if the caller said how far to go back.
-	Older OlderItems
-	// Others counts what other tokens, users or machines removed from the directory after From. That stays in the trash.
-	Others int
 }
 
 // RestorePath undoes the removals at or beneath a path after some version, and makes any missing parents as they were.
@@ -56,6 +39,9 @@ type Restored struct {
 // is if a directory went whole and was then made again: it stays in the trash, with all that had gone from it before.
 // Nor does an item of a private directory come back into a more open one that has taken its place.
 // If neither the history nor the trash has the former one any more, the item loses the rights of its group and of others.
+//
+// Items expire one by one, so the start of an old removal may be missing. [Restored.Omissions] tells of that, and of all
+// that stays in the trash. What a task had staged does not come back, unless the path leads into that.
 //
 // If a file was being written, what its writer has since saved to the trash comes back in place of the unfinished file.
 //
@@ -75,12 +61,15 @@ func (c *Client) RestorePath(ctx context.Context, from string, o RestoreOptions)
 	}
 	r := c.newRestorer(from, o.To)
 	r.version = o.From
-	r.result.From, r.result.Left, r.result.Others = plan.after, plan.unplaced, plan.others
+	r.result.From, r.result.Others, r.result.Gone, r.result.Expired = plan.after, plan.others, plan.gone, plan.expired
+	for _, item := range plan.unplaced {
+		r.result.leave(item, isUnplaced)
+	}
 	for _, item := range plan.superseded {
 		if o.Since.IsZero() && !plan.madeAgain[item.Id] {
-			r.result.Left = append(r.result.Left, item)
+			r.result.leave(item, isSuperseded)
 		} else {
-			r.leave(item)
+			r.leave(item, isSuperseded)
 		}
 	}
 	err = r.restoreAll(ctx, plan)
@@ -93,6 +82,10 @@ func (c *Client) RestorePath(ctx context.Context, from string, o RestoreOptions)
 	if err == nil && len(plan.unplaced) > 0 {
 		const why = "%d items stay in the trash that may have been there in version %d, or hold what was: restore them by their ids"
 		return result, api.Errorf(ErrConflict, from, why, len(plan.unplaced), o.From)
+	}
+	if err == nil && len(plan.gone) > 0 {
+		const why = "%d items are no longer in the trash, but version %d still has their files"
+		return result, api.Errorf(ErrExpired, plan.gone[0], why, len(plan.gone), o.From)
 	}
 	if err != nil || len(result.Occupied) == 0 {
 		return result, err
@@ -114,7 +107,8 @@ func (c *Client) RestoreWithParents(ctx context.Context, id, to string) (uint64,
 	return restored.Version, err
 }
 
-// RestoreItem is RestoreWithParents. Of its result, only Version and Shut are set.
+// RestoreItem is RestoreWithParents. Of its result, only Version, Shut and Older are set.
+// Older tells of the rest of a directory that was removed file by file.
 func (c *Client) RestoreItem(ctx context.Context, id, to string) (Restored, error) {
 	ctx, end := c.conn.BeginWrite(ctx)
 	defer end()
@@ -129,9 +123,16 @@ func (c *Client) RestoreItem(ctx context.Context, id, to string) (Restored, erro
 	if err := checkSlash(item, to); err != nil {
 		return Restored{}, err
 	}
+	older, err := c.removedBefore(ctx, item)
+	if err != nil {
+		return Restored{}, err
+	}
 	r := c.newRestorer(item.Path, to)
 	version, err := r.restore(ctx, item)
-	return Restored{Version: version, Shut: r.result.Shut}, err
+	if err != nil {
+		return Restored{}, err
+	}
+	return Restored{Version: version, Shut: r.result.Shut, Older: older}, nil
 }
 
 // restorer brings back items from at or beneath one path.
@@ -146,6 +147,10 @@ type restorer struct {
 	ways     memo[way]    // This is what is on the way there now.
 	restored memo[bool]   // An earlier restore has put it there.
 	made     sync.Map     // This restore has put them there.
+
+	// This has the ids of the directories in the trash from at, beneath or above from, by their paths.
+	directories memo[map[string][]string]
+	restores    memo[map[string]bool] // For a version, this has the paths to which it has restored items.
 
 	misplaced error // It tells of a stray whose place is taken.
 
@@ -221,15 +226,15 @@ func (r *restorer) note(item *TrashItem, version uint64, err error) error {
 	case !errors.Is(err, ErrExists) && !errors.Is(err, ErrNotDirectory):
 		return err
 	case !emptyDirectory(item): // What was in a directory can go into the one that has taken its place.
-		r.leave(item)
+		r.leave(item, placeIsTaken)
 	}
 	return nil
 }
 
-// leave records that an item stays in the trash, since its place is taken.
-func (r *restorer) leave(item *TrashItem) {
+// leave records that an item stays in the trash, though the caller has asked for it.
+func (r *restorer) leave(item *TrashItem, why string) {
 	r.result.Occupied = append(r.result.Occupied, r.target(item))
-	r.result.Left = append(r.result.Left, item)
+	r.result.leave(item, why)
 }
 
 // restore brings one item back, with any parents that are missing.
@@ -264,13 +269,13 @@ func (r *restorer) restoreSaved(ctx context.Context, plan *restorePlan, item *Tr
 	var version uint64
 	switch outcome {
 	case givesWay:
-		r.result.Left = append(r.result.Left, item)
+		r.result.leave(item, isSuperseded)
 		return nil
 	case replacesIt:
 		wasShut := slices.ContainsFunc(r.result.Shut, func(earlier *TrashItem) bool { return earlier.Path == item.Path })
 		version, err = r.commit(ctx, r.client.Begin().Remove(to, RemoveOptions{Seen: &info.Version}), item, wasShut)
 		if isHome(item) && (errors.Is(err, ErrConflict) || errors.Is(err, ErrBusy)) {
-			r.result.Left = append(r.result.Left, item) // Its writer has gone on in the restored file.
+			r.result.leave(item, placeIsTaken) // Its writer has gone on in the restored file.
 			return nil
 		}
 	case isBlocked:

@@ -108,7 +108,7 @@ func (r *restorer) formerEntry(ctx context.Context, dir string, item *TrashItem)
 
 // findFormer looks in the trash, and then in the history. If neither has the directory, it is presumed private.
 func (r *restorer) findFormer(ctx context.Context, dir string, item *TrashItem) (*Entry, error) {
-	if !api.Within(dir, r.from) { // Those within are many, and each search reads the rest of the trash.
+	if !api.Within(dir, r.from) { // For one within, the plan has the item that belongs to this removal.
 		if was, err := r.client.trashedAfter(ctx, dir, item); was != nil || err != nil {
 			return was, err
 		}
@@ -127,13 +127,54 @@ func (r *restorer) findFormer(ctx context.Context, dir string, item *TrashItem) 
 
 // trashedAfter returns the first directory that went to the trash from a path after an item, or nil.
 func (c *Client) trashedAfter(ctx context.Context, dir string, item *TrashItem) (*Entry, error) {
-	for later, err := range c.ListTrash(ctx, TrashOptions{Path: dir, Holders: true, After: item.Id}) {
+	return c.firstDirectory(ctx, TrashOptions{Path: dir, Holders: true, After: item.Id}.request())
+}
+
+// trashedWithin is trashedAfter for a directory at or beneath the restore's path. Those are many, so it reads the trash
+// once for all, and then looks only into the items that can have held this one.
+func (r *restorer) trashedWithin(ctx context.Context, dir string, item *TrashItem) (*Entry, error) {
+	byPath, err := r.directories.get(r.from, func() (map[string][]string, error) { return r.client.trashedDirectories(ctx, r.from) })
+	if err != nil {
+		return nil, err
+	}
+	ids := slices.Clone(byPath[dir])
+	for above := range ancestors(dir) {
+		ids = append(ids, byPath[above]...)
+	}
+	ids = slices.DeleteFunc(ids, func(id string) bool { return id <= item.Id })
+	slices.Sort(ids)
+	for _, id := range ids {
+		was, err := r.client.firstDirectory(ctx, &api.ListTrashRequest{Path: dir, Holders: true, Id: id})
+		if was != nil || err != nil {
+			return was, err
+		}
+	}
+	return nil, nil
+}
+
+// trashedDirectories returns the ids of the directories that went from at or beneath a path, or held it, by their paths.
+func (c *Client) trashedDirectories(ctx context.Context, top string) (map[string][]string, error) {
+	ids := map[string][]string{}
+	for item, err := range c.ListTrash(ctx, TrashOptions{Path: top, Holders: true}) {
+		if err != nil {
+			return nil, err
+		}
+		if isDirectory(item) {
+			ids[item.Path] = append(ids[item.Path], item.Id)
+		}
+	}
+	return ids, nil
+}
+
+// firstDirectory returns the first directory that was at a listing's path, among its items or in one of them, or nil.
+func (c *Client) firstDirectory(ctx context.Context, listing *api.ListTrashRequest) (*Entry, error) {
+	for later, err := range c.listTrash(ctx, listing) {
 		switch {
 		case err != nil:
 			return nil, err
 		case later.Held.GetKind() == api.Kind_DIRECTORY:
 			return later.Held, nil
-		case later.Path == dir && later.Entry.GetKind() == api.Kind_DIRECTORY:
+		case later.Path == listing.Path && later.Entry.GetKind() == api.Kind_DIRECTORY:
 			return later.Entry, nil
 		}
 	}

@@ -11,7 +11,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"iter"
 	"maps"
 	"path"
@@ -24,12 +23,8 @@ import (
 	"github.com/coppicefs/coppice/api"
 )
 
-const (
-	// maxRemovalPause is the longest pause within what counts as one removal. It outlasts a failover.
-	maxRemovalPause = time.Minute
-	// maxOlder bounds the count of OlderItems.
-	maxOlder = 100_000
-)
+// maxRemovalPause is the longest pause within what counts as one removal. It outlasts a failover.
+const maxRemovalPause = time.Minute
 
 // restorePlan says which items come back.
 type restorePlan struct {
@@ -40,6 +35,9 @@ type restorePlan struct {
 	ofOneVersion bool                    // The items were all in the tree at once, so none claims another's place.
 	unplaced     []*TrashItem            // These may have been there in that version, or hold what was, but cannot be put back.
 	strays       map[*TrashItem][]*stray // These are keyed by the item that holds them.
+
+	gone    []string  // These paths of that version have no items any more.
+	expired time.Time // If it is set, items that belong to the plan may have expired, up to this time.
 
 	chosen map[string]*TrashItem // These come back. They are keyed by path.
 	saved  map[string]*TrashItem // So do these, afterwards. Their writers saved them to the trash.
@@ -74,7 +72,7 @@ func (c *Client) planRestore(ctx context.Context, from string, o RestoreOptions)
 	if err != nil {
 		return nil, err
 	}
-	if len(items) == 0 && len(p.unplaced) > 0 {
+	if len(items) == 0 && len(p.unplaced)+len(p.gone) > 0 {
 		p.after = o.From
 		return p, nil
 	}
@@ -84,7 +82,12 @@ func (c *Client) planRestore(ctx context.Context, from string, o RestoreOptions)
 	p.newest, _ = api.SplitTrashID(items[0].Id)
 	oldest := items[len(items)-1]
 	p.after, p.oldest = cmp.Or(o.From, max(oldest.Version, 1)-1), oldest.Id
-	return p, nil
+	start := o.Since
+	if last != nil && (last.Path != from || !standsAlone(last)) {
+		start = time.UnixMilli(oldest.TimeMs).Add(-maxRemovalPause)
+	}
+	p.expired, err = c.expiredSince(ctx, from, start)
+	return p, err
 }
 
 // itemsAfter returns the items of a listing, with the holders of its path, the newest first.
@@ -94,7 +97,7 @@ func (c *Client) itemsAfter(ctx context.Context, o TrashOptions) (items []*Trash
 		if err != nil {
 			return nil, err
 		}
-		if !isDraft(item) {
+		if !isScratch(item, o.Path) {
 			items = append(items, item)
 		}
 	}
@@ -110,7 +113,7 @@ func (c *Client) lastRemoval(ctx context.Context, from string) (items []*TrashIt
 		if err != nil {
 			return nil, nil, err
 		}
-		if isDraft(item) {
+		if isScratch(item, from) {
 			continue
 		}
 		if item.Path == from && isHome(item) {
@@ -149,7 +152,7 @@ func (c *Client) lastRemoval(ctx context.Context, from string) (items []*TrashIt
 			switch {
 			case err != nil:
 				return nil, nil, err
-			case isDraft(item):
+			case isScratch(item, from):
 			case sameRemover(item, last) && !holds(item, from) && !item.Replaced || savedToTrash(item):
 				items, others = append(append(items, others...), item), nil
 			default:
@@ -272,7 +275,7 @@ func (p *restorePlan) choose(items []*TrashItem, last *TrashItem) error {
 		}
 	}
 	switch {
-	case len(p.chosen)+len(p.saved)+len(p.unplaced) > 0:
+	case len(p.chosen)+len(p.saved)+len(p.unplaced)+len(p.gone) > 0:
 		return nil
 	case replaced == nil:
 		return notInTrash(p.path)
@@ -314,39 +317,6 @@ func (p *restorePlan) claimed(item *TrashItem) bool {
 	return false
 }
 
-// OlderItems counts the items that were removed from a directory before those that a restore brought back.
-type OlderItems struct {
-	Items   int    // The count stops at 100,000.
-	Version uint64 // Those that were counted were all removed after this version.
-}
-
-func (o OlderItems) String() string {
-	return fmt.Sprintf("%d items that were removed from there earlier stay in the trash", o.Items)
-}
-
-// olderItems counts what a plan leaves out. An interrupted delete that is run again later looks like two removals,
-// and half of a directory must not pass for the whole. Nor must a stub that a job has made at its path since, so this
-// counts what went from earlier directories there too.
-func (c *Client) olderItems(ctx context.Context, p *restorePlan) (older OlderItems, _ error) {
-	top := p.chosen[p.path].GetEntry()
-	if top == nil {
-		live, _ := c.Shallow().Stat(ctx, p.path) // Without it, the path counts as a directory's.
-		top = live.Entry
-	}
-	if p.saved[p.path] != nil || top != nil && top.Kind != api.Kind_DIRECTORY {
-		return older, nil
-	}
-	for item, err := range c.scanTrash(ctx, TrashOptions{Path: p.path}.request()) {
-		if err != nil || item.Id >= p.oldest || older.Items == maxOlder {
-			return older, err
-		}
-		if item.Path != "" && !item.Replaced && hasFiles(item) {
-			older = OlderItems{Items: older.Items + 1, Version: cmp.Or(older.Version, item.Version-1)}
-		}
-	}
-	return older, nil
-}
-
 // ancestors yields the directories above a path, the nearest first.
 func ancestors(p string) iter.Seq[string] {
 	return func(yield func(string) bool) {
@@ -381,6 +351,14 @@ func hasFiles(item *TrashItem) bool {
 func emptyDirectory(item *TrashItem) bool {
 	e := item.GetEntry()
 	return e.GetKind() == api.Kind_DIRECTORY && e.GetFiles()+e.GetDirectories() == 0
+}
+
+// isScratch reports whether an item was never meant to be seen, so that the restore of a path passes over it.
+func isScratch(item *TrashItem, from string) bool { return isDraft(item) || isStaged(item.Path, from) }
+
+// isStaged reports whether the way from a directory down to a path has a task's stage on it.
+func isStaged(at, from string) bool {
+	return api.Within(at, from) && slices.ContainsFunc(strings.Split(at[len(from):], "/"), api.IsStageName)
 }
 
 // isDraft reports whether an item is what a save to the trash left when it failed halfway.

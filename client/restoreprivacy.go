@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"path"
 	"slices"
 
@@ -99,34 +100,44 @@ func (r *restorer) forerunner(ctx context.Context, dir string, by arrival, item 
 
 // inTrash is trashedAfter, as far as the token may see.
 func (r *restorer) inTrash(ctx context.Context, dir string, item *TrashItem) (*Entry, error) {
-	was, err := r.trashed.get(dir, func() (*Entry, error) { return r.client.trashedAfter(ctx, dir, item) })
+	was, err := r.trashed.get(dir, func() (*Entry, error) {
+		if api.Within(dir, r.from) {
+			return r.trashedWithin(ctx, dir, item)
+		}
+		return r.client.trashedAfter(ctx, dir, item)
+	})
 	return was, unlessUnknowable(err)
 }
 
 // wasRestored reports whether the history shows that a directory above an item arrived by a restore, and the trash
-// has no other from that place. Such a one is put there with an older time, and is neither a clone nor a move.
+// has no other from that place.
 func (r *restorer) wasRestored(ctx context.Context, by arrival, item *TrashItem) (bool, error) {
 	if other, err := r.inTrash(ctx, by.top, item); other != nil || err != nil {
 		return false, err
 	}
-	then, err := r.client.At(by.version).Stat(ctx, by.top)
-	if err != nil || then.MtimeNs >= then.CtimeNs {
-		return false, unlessUnknowable(err)
-	}
-	for page, err := range r.client.WatchPages(ctx, item.Path, by.version-1) {
+	paths, err := r.restores.get(fmt.Sprint(by.version), func() (map[string]bool, error) {
+		return r.client.restoredIn(ctx, r.from, by.version)
+	})
+	return paths[by.top], unlessUnknowable(err)
+}
+
+// restoredIn returns the paths at, beneath or above one to which a version has restored items.
+func (c *Client) restoredIn(ctx context.Context, top string, version uint64) (map[string]bool, error) {
+	paths := map[string]bool{}
+	for page, err := range c.WatchPages(ctx, top, version-1) {
 		if err != nil {
-			return false, unlessUnknowable(err)
+			return nil, err
 		}
 		for _, e := range page.Events {
-			if e.Version == by.version && e.Path == by.top && e.Type == api.Event_PUT {
-				return e.Kind == api.Kind_DIRECTORY, nil
+			if e.Version == version && e.Restored != "" {
+				paths[e.Path] = true
 			}
 		}
-		if page.Through >= by.version {
+		if page.Through >= version {
 			break
 		}
 	}
-	return false, nil
+	return paths, nil
 }
 
 // unlessUnknowable drops an error which only says that the servers no longer have an answer, or may not give it.

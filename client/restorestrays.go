@@ -16,6 +16,7 @@ import (
 type stray struct {
 	holder   *TrashItem
 	at, home string
+	reborn   uint64 // Unless it is 0, a restore has given the entry this version as its birth.
 
 	// These are known once its holder has come back.
 	id          []byte
@@ -25,9 +26,9 @@ type stray struct {
 // straysIn returns the strays of an item that had a path in the log's version, and then those stays, the last first.
 func (log *moveLog) straysIn(item *TrashItem, origin string, stays []stay) (strays []*stray) {
 	for name := range log.arrivalsIn(stays) {
-		home, _ := log.trace(item.Path+name, stays[0].end)
+		home, earlier := log.trace(item.Path+name, stays[0].end)
 		if home != "" && api.Within(home, log.top) {
-			strays = append(strays, &stray{holder: item, at: origin + name, home: home})
+			strays = append(strays, &stray{holder: item, at: origin + name, home: home, reborn: log.restoredIn(earlier)})
 		}
 	}
 	return strays
@@ -42,11 +43,11 @@ func (log *moveLog) arrivalsIn(stays []stay) map[string]bool {
 			if i < s.first || i >= s.end {
 				continue
 			}
-			to := log.events[i].Path[len(s.path):]
-			from, within := strings.CutPrefix(log.events[i].From, s.path+"/")
+			to := log.events[i].path[len(s.path):]
+			from, within := strings.CutPrefix(log.events[i].from, s.path+"/")
 			arrivals[to] = true
 			for name := range log.carriedBy(i) {
-				if within {
+				if within && !log.events[i].restores {
 					delete(arrivals, "/"+from+name)
 				}
 				arrivals[to+name] = true
@@ -58,8 +59,8 @@ func (log *moveLog) arrivalsIn(stays []stay) map[string]bool {
 
 // carriedBy returns the arrivals in what the event with some index has moved.
 func (log *moveLog) carriedBy(index int) map[string]bool {
-	if e := log.events[index]; e.Kind != api.Kind_FILE && log.carried[index] == nil {
-		_, stays := log.trace(e.From, index)
+	if e := log.events[index]; !e.isFile && log.carried[index] == nil {
+		_, stays := log.trace(e.from, e.end)
 		log.carried[index] = log.arrivalsIn(stays)
 	}
 	return log.carried[index]
@@ -78,7 +79,7 @@ func (r *restorer) found(ctx context.Context, strays []*stray) (old []*stray, _ 
 		case Absent(info.Err):
 		case info.Err != nil:
 			return nil, info.Err
-		case info.Born <= r.version:
+		case info.Born <= r.version || info.Born == strays[i].reborn:
 			strays[i].id, strays[i].isDirectory = info.Id, info.IsDir()
 			old = append(old, strays[i])
 		}

@@ -1,11 +1,13 @@
 package client
 
 // An item knows only the path from which it went. The history tells where it was in an earlier version, by the moves since.
+// A removal that was undone is a move too, by way of the trash.
 
 import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"path"
 	"slices"
 	"sort"
@@ -40,7 +42,7 @@ func (c *Client) itemsOfVersion(ctx context.Context, p *restorePlan, version uin
 	if err != nil {
 		return nil, err
 	}
-	taken := map[string]bool{}
+	taken := map[string]string{}      // It has the id of the item that was at each place.
 	unfinished := map[string]string{} // For the path from which such a file went, it has the place that this had.
 	for _, item := range slices.Backward(items) {
 		switch was := moves.locate(item); {
@@ -49,8 +51,8 @@ func (c *Client) itemsOfVersion(ctx context.Context, p *restorePlan, version uin
 			placed = append(placed, item)
 		case was.unplaced:
 			p.unplaced = append(p.unplaced, item)
-		case (was.path != "" || item.HiddenPath != "") && !taken[was.path]: // The first to go is the one that was there.
-			taken[was.path] = true
+		case (was.path != "" || item.HiddenPath != "") && taken[was.path] == "": // The first to go is the one that was there.
+			taken[was.path] = item.Id
 			if item.Entry.GetUnfinished() {
 				unfinished[item.Path] = was.path
 			}
@@ -63,7 +65,41 @@ func (c *Client) itemsOfVersion(ctx context.Context, p *restorePlan, version uin
 		}
 	}
 	slices.Reverse(placed)
-	return placed, nil
+	p.gone, err = c.foundIn(ctx, version, moves.withoutItems(items, taken))
+	return placed, err
+}
+
+// withoutItems returns the places at or beneath the log's top whose files went to the trash, and are not among its items.
+// Some of those files may have been made after the log's version.
+func (log *moveLog) withoutItems(items []*TrashItem, taken map[string]string) []string {
+	listed, places := map[string]bool{}, map[string]bool{}
+	for _, item := range items {
+		listed[item.Id] = true
+	}
+	for id, left := range log.departures {
+		if listed[id] || !left.awaited {
+			continue
+		}
+		origin, _ := log.trace(left.path, left.end)
+		if origin != "" && api.Within(origin, log.top) && (taken[origin] == "" || taken[origin] > id) {
+			places[origin] = true
+		}
+	}
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(places)), func(place string) bool { return isStaged(place, log.top) })
+}
+
+// foundIn returns those of some paths that a version has.
+func (c *Client) foundIn(ctx context.Context, version uint64, paths []string) (found []string, _ error) {
+	if len(paths) == 0 {
+		return nil, nil
+	}
+	infos, err := c.At(version).Shallow().StatAll(ctx, paths)
+	for i, info := range infos {
+		if !Absent(info.Err) {
+			found = append(found, paths[i])
+		}
+	}
+	return found, err
 }
 
 // addMovedAway adds the items that went from the places to which something has been moved. The newest stays first.
@@ -84,20 +120,41 @@ func (c *Client) addMovedAway(ctx context.Context, items []*TrashItem, moves *mo
 	return items, nil
 }
 
-// moveLog has the moves that can have taken what was at or beneath a path in a version elsewhere, and the directories
-// that were made where they led.
+// moveLog has the moves that can have taken what was at or beneath a path in a version elsewhere, and what
+// was made or removed where they led.
 type moveLog struct {
 	top     string
 	version uint64
 	scope   string // The history was read for this path.
 	needs   string // All the moves have stayed beneath this one.
 
-	events  []*Event
+	departures map[string]*departure // These are keyed by the ids of their items.
+
+	events  []step
 	at      map[string][]int        // These are the indexes of the events that have put something at each path.
 	beneath map[string][]int        // These are those of the moves into or within each directory.
 	carried map[int]map[string]bool // It remembers the answers of carriedBy.
 	// places has each path that those moves have led to. It is false for the directories above them.
 	places map[string]bool
+}
+
+// step is an event that has put something at a path.
+type step struct {
+	path    string
+	version uint64
+	index   uint32
+	isFile  bool
+	// What it has put there was at the path from, just before the event with the index end. If it is new, from is empty.
+	from     string
+	end      int
+	restores bool
+}
+
+// departure says what path an entry had when it left the tree, which was just before the event with the index end.
+type departure struct {
+	path    string
+	end     int
+	awaited bool // It has taken files to the trash, and has not been restored.
 }
 
 // movesSince reads the history of a path, and then of as much more as its moves lead to and the token may read.
@@ -119,7 +176,7 @@ func (c *Client) movesSince(ctx context.Context, top string, version uint64) (*m
 
 func (c *Client) readMoves(ctx context.Context, top, scope string, after, through uint64) (*moveLog, error) {
 	log := &moveLog{
-		top: top, version: after, scope: scope, needs: scope,
+		top: top, version: after, scope: scope, needs: scope, departures: map[string]*departure{},
 		at: map[string][]int{}, beneath: map[string][]int{}, carried: map[int]map[string]bool{}, places: map[string]bool{},
 	}
 	log.reach(top)
@@ -164,22 +221,33 @@ func (log *moveLog) concerns(at string) bool {
 }
 
 func (log *moveLog) add(e *Event) {
-	moves := e.Type == api.Event_MOVE
-	if moves && log.concerns(e.From) {
+	next := step{path: e.Path, version: e.Version, index: e.Index, isFile: e.Kind == api.Kind_FILE, end: len(log.events)}
+	if left := log.departures[e.Restored]; left != nil {
+		next.from, next.end, next.restores = left.path, left.end, true
+		left.awaited = false
+	}
+	if e.Type == api.Event_MOVE {
+		next.from = e.From
+	}
+	if next.from != "" && log.concerns(next.from) {
 		log.reach(e.Path)
 	}
-	// A file that is put needs no event, since it knows when it was born. A move from out of sight is a put of no kind.
-	makes := e.Type == api.Event_COPY || e.Type == api.Event_PUT && e.Kind != api.Kind_FILE
-	if !moves && !makes || !log.concerns(e.Path) {
+	if !log.concerns(e.Path) {
+		return
+	}
+	if e.Type == api.Event_REMOVE || e.Trashed {
+		log.departures[api.TrashID(e.Version, e.Index)] = &departure{path: e.Path, end: len(log.events), awaited: e.Trashed}
+	}
+	if e.Type != api.Event_MOVE && e.Type != api.Event_COPY && e.Type != api.Event_PUT { // A move from out of sight is a put.
 		return
 	}
 	log.at[e.Path] = append(log.at[e.Path], len(log.events))
 	for dir := range ancestors(e.Path) {
-		if moves {
+		if next.from != "" {
 			log.beneath[dir] = append(log.beneath[dir], len(log.events))
 		}
 	}
-	log.events = append(log.events, e)
+	log.events = append(log.events, next)
 }
 
 // stay is a stretch of the log, between two indexes, in which an entry had one path.
@@ -193,9 +261,9 @@ type stay struct {
 func (log *moveLog) trace(at string, end int) (origin string, stays []stay) {
 	for {
 		last := -1
-		for _, step := range slices.AppendSeq([]string{at}, ancestors(at)) {
-			if n := sort.SearchInts(log.at[step], end); n > 0 {
-				last = max(last, log.at[step][n-1])
+		for _, above := range slices.AppendSeq([]string{at}, ancestors(at)) {
+			if n := sort.SearchInts(log.at[above], end); n > 0 {
+				last = max(last, log.at[above][n-1])
 			}
 		}
 		stays = append(stays, stay{at, last + 1, end})
@@ -203,10 +271,10 @@ func (log *moveLog) trace(at string, end int) (origin string, stays []stay) {
 			return at, stays
 		}
 		e := log.events[last]
-		if e.Type != api.Event_MOVE {
+		if e.from == "" {
 			return "", stays
 		}
-		at, end = e.From+at[len(e.Path):], last
+		at, end = e.from+at[len(e.path):], e.end
 	}
 }
 
@@ -214,13 +282,11 @@ func (log *moveLog) locate(item *TrashItem) whereabouts {
 	if item.Entry == nil {
 		return whereabouts{}
 	}
-	// Only its own transaction can have moved an item in the version that removed it.
-	end := sort.Search(len(log.events), func(i int) bool {
-		return log.events[i].Version > max(item.Version-1, item.Entry.Attached)
-	})
+	end := sort.Search(len(log.events), func(i int) bool { return api.TrashID(log.events[i].version, log.events[i].index) >= item.Id })
 	origin, stays := log.trace(item.Path, end)
+	born := max(item.Entry.Born, item.Held.GetAttached())
 	switch {
-	case origin == "" || max(item.Entry.Born, item.Held.GetAttached()) > log.version:
+	case origin == "" || born > log.version && born != log.restoredIn(stays):
 	case api.Within(origin, log.top):
 		return whereabouts{path: origin, strays: log.straysIn(item, origin, stays)}
 	case origin == item.Path && api.Within(log.top, origin):
@@ -229,6 +295,16 @@ func (log *moveLog) locate(item *TrashItem) whereabouts {
 		return whereabouts{unplaced: hasFiles(item)}
 	}
 	return whereabouts{unplaced: hasFiles(item) && log.received(stays)}
+}
+
+// restoredIn returns the version of the last restore that has begun one of some stays, or 0. That gave the entry a new birth.
+func (log *moveLog) restoredIn(stays []stay) uint64 {
+	for _, s := range stays {
+		if s.first > 0 && log.events[s.first-1].restores {
+			return log.events[s.first-1].version
+		}
+	}
+	return 0
 }
 
 // received reports whether something from the log's top has come into a directory during its stays.

@@ -54,6 +54,8 @@ type actor struct {
 	identity string // This is its tree's.
 	denies   string // It turns away a client with this token.
 	sessions int
+
+	toldHistory time.Duration
 }
 
 func newStage(t testing.TB, names ...string) *stage {
@@ -147,7 +149,8 @@ func (a *actor) respond(in *api.Requests, first bool) *api.Responses {
 		}
 	}
 	a.frames++
-	if out.Version = a.version; first || a.draining {
+	if out.Version = a.version; first || a.draining || a.toldHistory != a.history {
+		a.toldHistory = a.history
 		out.Hello = &api.Hello{Servers: a.names, Spared: a.spared, Draining: a.draining, HistoryMs: uint64(a.history.Milliseconds())}
 		if a.identity != ofFormat5 {
 			out.Hello.Tree, out.Hello.Identity = "t", a.identity

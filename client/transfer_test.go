@@ -91,6 +91,8 @@ func TestReadOutlastsTheStore(t *testing.T) {
 		"signature ran out":      {status(403), time.Millisecond, api.Code_OK},
 		"forbidden":              {status(403), time.Hour, client.ErrInternal},
 		"credentials ran out":    {refusal(400, "ExpiredToken"), time.Millisecond, api.Code_OK},
+		"keys were replaced":     {refusal(403, "InvalidAccessKeyId"), 10 * time.Second, api.Code_OK},
+		"signature never fits":   {refusal(403, "SignatureDoesNotMatch"), time.Hour, client.ErrInternal},
 		"timed out at the store": {refusal(400, "RequestTimeout"), time.Minute, api.Code_OK},
 		"archived":               {refusal(403, "InvalidObjectState"), time.Hour, client.ErrInternal},
 		"its bucket is gone":     {refusal(404, "NoSuchBucket"), time.Hour, client.ErrInternal},

@@ -26,6 +26,8 @@ type TrashOptions struct {
 	// Holders adds each directory above Path that took it to the trash. Of one that the token may not read,
 	// only Id and HiddenPath are set.
 	Holders bool
+	// Displaced adds the output of writers that another displaced from Path. Its path has ".~VERSION~" after that.
+	Displaced bool
 }
 
 // Trash yields all that has been removed and can still be restored, the oldest first.
@@ -41,6 +43,7 @@ func (c *Client) ListTrash(ctx context.Context, o TrashOptions) iter.Seq2[*Trash
 
 func (o TrashOptions) request() *api.ListTrashRequest {
 	request := &api.ListTrashRequest{Path: o.Path, After: o.After, NewestFirst: o.NewestFirst, Holders: o.Holders}
+	request.Displaced = o.Displaced
 	if !o.Since.IsZero() {
 		request.SinceMs = o.Since.UnixMilli()
 	}

@@ -183,6 +183,7 @@ func (t *Tx) NameVersion(name string, version uint64) *Tx {
 }
 
 // NameDirectory is NameVersion for one directory. It needs rights only there, and keeps nothing else.
+// With version 0, a transaction that goes on to move or remove the directory fails with ErrInvalid.
 func (t *Tx) NameDirectory(name, path string, version uint64) *Tx {
 	op := &api.NameVersion{Name: name, Version: version, Path: path}
 	return t.Add(&api.Op{Op: &api.Op_NameVersion{NameVersion: op}})

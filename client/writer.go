@@ -21,6 +21,9 @@ type WriterOptions struct {
 	Create bool
 	// Spool is the local directory for what does not fit in the Budget. By default it is that for temporary files.
 	Spool string
+	// Together is for changes that must not pass for whole until they are all saved. A truncation then takes unsaved
+	// appends back. If the Writer has to save by itself, the file is unfinished until Sync.
+	Together bool
 }
 
 // Writer changes a file in place. Nobody else sees a change until it is saved,
@@ -72,7 +75,7 @@ func (c *Client) NewWriter(ctx context.Context, path string, version uint64, siz
 
 func (c *Client) newWriter(ctx context.Context, file write.Target, o WriterOptions) *Writer {
 	w := &Writer{ctx: ctx, conn: c.conn, unpin: func() {}}
-	w.handle = c.files.Open(file, write.Options{Spool: o.Spool, Saved: func(write.Saved) {
+	w.handle = c.files.Open(file, write.Options{Spool: o.Spool, Together: o.Together, Saved: func(write.Saved) {
 		w.meantFor = nil
 		w.unpin()
 	}})
@@ -163,7 +166,7 @@ func savedOf(s write.Saved, err error) (Saved, error) {
 // if the file has been moved, replaced or removed, or emptied under a Writer that does more than append.
 // After a failure the Writer still has the changes: try again, save them elsewhere with SaveTo, or Keep them.
 func (w *Writer) Sync() (Saved, error) {
-	if !w.handle.Unsaved() {
+	if !w.handle.Unsaved() && !w.handle.LeftUnfinished() {
 		return savedOf(write.Saved{Target: w.handle.Base(), Size: w.Size()}, nil)
 	}
 	w.meantFor = nil
@@ -258,6 +261,9 @@ func (w *Writer) Close() error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(w.ctx), forgetWait)
 	defer cancel()
 	_ = w.handle.Forget(ctx) // The file is whole either way.
+	if w.handle.LeftUnfinished() {
+		_ = w.handle.Abandon(ctx) // Otherwise it counts as a live writer until the client's lease ends.
+	}
 	w.handle.Close()
 	w.unpin()
 	return nil

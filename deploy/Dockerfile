@@ -13,12 +13,14 @@ COPY api api
 COPY client client
 COPY cmd cmd
 COPY internal internal
-RUN CGO_ENABLED=0 go build -trimpath -o /out/bin/ ./cmd/... && mkdir /out/data
+RUN CGO_ENABLED=0 go build -trimpath -o /out/bin/ ./cmd/... && mkdir /out/data /out/tmp
 
 FROM scratch
 COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
 COPY --from=build /out/bin/ /usr/local/bin/
 COPY --from=build --chown=65532:65532 /out/data /var/lib/coppice
+# Reference counts that fit neither in memory nor in a full bucket go here.
+COPY --from=build --chown=65532:65532 /out/tmp /tmp
 USER 65532:65532
 VOLUME /var/lib/coppice
 EXPOSE 7300 7380

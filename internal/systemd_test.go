@@ -5,6 +5,7 @@ package internal_test
 import (
 	"os"
 	"os/exec"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -50,5 +51,18 @@ func TestTheUnitRestartsAServerThatPanics(t *testing.T) {
 	}
 	if !slices.Equal(unitSetting(t, "LimitCORE"), []string{"0"}) {
 		t.Error("a crash may leave a core, which holds the keys")
+	}
+}
+
+// The image starts empty, and its user cannot make a directory at the top.
+func TestTheImageHasEveryDirectoryThatAServerWritesIn(t *testing.T) {
+	image, err := os.ReadFile("../deploy/Dockerfile")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, dir := range []string{"/var/lib/coppice", "/tmp"} {
+		if !regexp.MustCompile(`(?m)^COPY .*--chown=65532:65532 \S+ ` + dir + `$`).Match(image) {
+			t.Errorf("its user has no %s", dir)
+		}
 	}
 }

@@ -21,6 +21,10 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 
 **The tree and its commits**
 
+- [what-an-audit-says-of-erasure.md](what-an-audit-says-of-erasure.md): an audit names all that is kept from before the last discard, and fails; names do not count
+- [what-a-restore-leaves-out.md](what-a-restore-leaves-out.md): how a restore learns of expired and discarded items, and tells every route
+- [shared-pins.md](shared-pins.md): all readers of a version in a client share one pin
+- [one-rule-for-a-memo.md](one-rule-for-a-memo.md): a memo counts unless its member has been admitted elsewhere since; why a power cut still needs an operator
 - [ids.md](ids.md), [refs.md](refs.md): ids that are derived, how a request finds an entry by one, and what that costs
 - [format-6-against-5.md](format-6-against-5.md): what ids, two copies and the new mount did to the main job's figures
 - [three-of-three.md](three-of-three.md): every run behind the figures in the README, the bad ones too
@@ -100,6 +104,7 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 
 **Size and bounds**
 
+- [bounds.md](bounds.md): what happens one past each bound that can change an answer
 - [a-billion.md](a-billion.md): collecting and checking a billion entries, in 4 GiB
 - [bounded-checkpoints.md](bounded-checkpoints.md): a catalog, a reply cache and a tail that are never handled whole; damage
 - [import.md](import.md): a billion entries, node size and compression
@@ -120,6 +125,15 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 
 **Ways in**
 
+- [ci-that-cannot-hang.md](ci-that-cannot-hang.md): cI that cannot hang, and the list of its whole runs
+- [one-open-file.md](one-open-file.md): two open files that reach one content on a mount are made one
+- [locks-by-path.md](locks-by-path.md): an SDK client loses its locks if another removes a file that it has locked
+- [large-displaced-saves.md](large-displaced-saves.md): a displaced save that is too large leaves out what its home has
+- [groups-of-copies.md](groups-of-copies.md): a copy keeps a group that decides who may read, or that group's rights go
+- [fsspec-removes-what-it-listed.md](fsspec-removes-what-it-listed.md): a file system remembers the versions of its listings, and removes by them
+- [failed-tasks.md](failed-tasks.md): all that a failed task wrote is unfinished; in one that succeeds, what SIGKILL found open
+- [emptiers-that-lock.md](emptiers-that-lock.md): a file that may mix two jobs, or lacks a rank's part, stays unfinished
+- [a-delete-is-a-run-of-removals.md](a-delete-is-a-run-of-removals.md): the third guard on deletes: a run that no listing ends, and that every S3 endpoint sees
 - [find-and-sync.md](find-and-sync.md): searching by totals and versions, a sync with no state, and the console in a browser
 - [python.md](python.md): a Python client that drives the Go SDK in a child process
 - [each-way-in.md](each-way-in.md): everyday jobs timed through the SDK, the command line, Python, a mount and S3, and values as people type them
@@ -173,6 +187,13 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 
 **Evidence**
 
+- [review-of-changed-checks-mount.md](review-of-changed-checks-mount.md): an independent review of the mount's changed checks
+- [review-of-changed-checks-deletes.md](review-of-changed-checks-deletes.md): an independent review of the third guard on deletes, and of its changed checks
+- [review-of-changed-checks-servers.md](review-of-changed-checks-servers.md): an independent review of the changed checks of the servers and of CI, and of a rolling upgrade
+- [review-of-changed-checks-clients.md](review-of-changed-checks-clients.md): an independent review of the changed checks of Python, walks and undeletes
+- [review-of-changed-checks-upkeep.md](review-of-changed-checks-upkeep.md): an independent review of the changed checks of collection, backups and restores
+- [review-of-changed-checks-tasks.md](review-of-changed-checks-tasks.md): an independent review of the changed checks of tasks and groups
+- [review-of-changed-checks-sdk.md](review-of-changed-checks-sdk.md): an independent review of the SDK's changed checks
 - [torture.md](torture.md), [simulation.md](simulation.md), [separate-machines.md](separate-machines.md): faults, and how the answers are checked
 - [independent-check.md](independent-check.md): the promises, checked by someone who wrote none of the code
 - [whole-check-at-format-8.md](whole-check-at-format-8.md): every run of that check at format 8, and what no record covered

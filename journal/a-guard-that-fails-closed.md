@@ -1,5 +1,7 @@
 # A guard on deletes that fails closed
 
+This was the second guard. [The third](a-delete-is-a-run-of-removals.md) keeps its jobs and refusals, but no listing ends a delete there.
+
 ## The problem
 
 [The first guard](arrivals.md) had 2,026 lines, in two copies: one in the mount and one in the S3 endpoint. A review found three faults, each of which showed twice.

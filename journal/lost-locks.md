@@ -1,4 +1,4 @@
-# A lost lock stops one user, and only if something came between
+# A lost lock stops its mount, and only if something came between
 
 ## The problem
 
@@ -62,3 +62,15 @@ One run each, on the `hostile` store and a busy machine.
 | A mount is cut off for 15 s, and its lock's holder runs on: failed calls there | 246, and it did not recover | 0 |
 | A mount is cut off for 10 s every 3 s: failed calls there | 105 | 0 |
 | A read-only sqlite query beside a writer on its mount | 10 to 30 ms | 2.2 ms; 2.5 ms alone |
+
+## Every user again
+
+Binding by user was wrong: [root wrote under a user's lost lock](bugs/a-lost-lock-did-not-stop-another-users-write.md). Root under `flock LOCK sudo` makes the calls of an unrelated job of root's, so no narrower fence is sound.
+A lock now binds its whole mount, and the lists of authors are gone. The price is `EIO` for other users from a loss until the release, and an exclusive lock's release waits for all users' writes on their way.
+The figures above came from resuming, which stays. To make a loss rarer, a move of a directory above the file no longer counts. The stamps of the path cannot tell that from a restore, which changes the file and leaves its own stamps old:
+
+| option | verdict |
+|---|---|
+| Refuse only if a directory on the path was born since. | Unsound: a subdirectory can be moved out of a restored one. It also refuses `mkdir archive; mv run archive`. |
+| Keep the file's id in the trace. | The swap of a draft keeps ids, and the row would change. |
+| **Remove the traces beneath whatever is replaced.** | Chosen. That walk already visits each locked file. |

@@ -29,17 +29,28 @@
 // check: pass -DCARRY -DRETIRE -DN=3 -DBALLOTS=1
 //
 // With MEMO, a node's machine remembers what its disk should hold, and a process that finds the two alike may be trusted.
-// One node may also go on elsewhere, as on another machine or in a container, and come back to the disk and the memo that it left.
+// One node, the mover, may also go on elsewhere, as on another machine or in a container, and come back to the disk and the
+// memo that it left. A ballot says whether it may admit a new incarnation of the mover, and those who promise note that.
+// The memo of any other node is true, so the model believes it without asking.
+// SHORT narrows the search: only the first ballot admits, and only the mover restarts or has an old disk.
 //
 // check: pass -DMEMO -DN=3 -DBALLOTS=2
 // check: pass -DMEMO -DRETIRE -DN=3 -DBALLOTS=1
+// check: pass -DMEMO -DRETIRE -DN=3 -DBALLOTS=2 -DSHORT
+//
+// What safety forbids, although the disks may well be current (journal/one-rule-for-a-memo.md tells the stories):
+// check: fail -DMEMO -DSURVIVOR_VOUCHES          after a power cut, a disk is trusted if its log is that of a trusted node
+// check: fail -DMEMO -DRETIRE -DSHORT -DRECLAIM_FROM_ONE a final record needs only the first of its holders, though a memo needs any one
+// check: fail -DMEMO -DRETIRE -DSHORT -DVOID_ANYWHERE    a memo counts beside a final record although none of its holders answers
 //
 // Broken variants:
 // check: fail -DMEMO -DBOOT_ID                   any disk is trusted until its machine restarts
 // check: fail -DMEMO -DMEMO_UNASKED              a memo is believed without asking the other members
-// check: fail -DMEMO -DMEMO_BY_PROMISE           they are asked for promises beyond the node's last promise, and not its last group
+// check: fail -DMEMO -DMEMO_BY_PROMISE           they are asked for admissions beyond the node's last promise, and not its last group
 // check: fail -DMEMO -DMEMO_FROM_ANYONE          an incarnation that is not trusted keeps a memo
-// check: fail -DMEMO -DRETIRE -DMEMO_OF_RETIRED  a memo counts beside a final record
+// check: fail -DMEMO -DADMIT_UNNAMED             a ballot counts a new incarnation that it has not named
+// check: fail -DMEMO -DRETIRE -DSHORT -DMEMO_OF_RETIRED  a memo counts beside a final record that has not been voided
+// check: fail -DMEMO -DRETIRE -DSHORT -DRELEASE_UNNOTED  a holder does not note on its disk that it has given the record out
 // check: fail -DMEMO -DVOUCH_ELSEWHERE           the assumption is needed: nobody vouches for a member that has left a memo behind
 // check: fail -DCARRY -DINSTALL_BARE             an installed tip is saved first, and its parcels follow
 // check: fail -DCARRY -DRETIRE -DRECLAIM_BARE    a final record has no parcels
@@ -55,6 +66,8 @@
 // check: fail -DFORGET_PROMISE -DN=4 -DBALLOTS=3 a promise is not written to disk
 // check: fail -DTWO_BAD_DISKS                    the assumption is needed: two may not go bad together
 // check: fail -DWITNESS                          the model is not idle: a write, a bad disk that rejoins, a write
+//
+// This one fails too, but only after 3 GiB: -DMEMO -DNO_MERGE -DBALLOTS=3, where a node that rejoins does not learn of the admissions.
 
 #ifndef N
 #define N 3
@@ -63,6 +76,7 @@
 #define BALLOTS 2
 #endif
 #define QUORUM (N / 2 + 1)
+#define MAX(a, b) ((a) > (b) -> (a) : (b))
 #define MIN(a, b) ((a) < (b) -> (a) : (b))
 
 // A tip is a log: EMPTY, or a group's first state, or that and the group's write.
@@ -90,6 +104,9 @@ typedef Node {
 	unsigned bare : 1;           // on disk: it lacks the parcels of its tip
 	unsigned memo : 1;           // its machine has a memo of its disk
 	unsigned left : 1;           // it has left a disk and a memo behind
+	unsigned mover : 1;
+	unsigned admitted : 2;       // on disk: the last ballot that may have admitted a new incarnation of the mover
+	unsigned chosen : 1;         // it is one of the final record's holders, whether or not it has that
 	unsigned spoiled : 1         // it lost writes and has not rejoined; only the checker knows
 }
 Node node[N];
@@ -102,6 +119,8 @@ Node node[N];
 byte phase[BALLOTS + 1];
 byte heard[BALLOTS + 1], withLog[BALLOTS + 1], newest[BALLOTS + 1];
 bool sawRestarted[BALLOTS + 1], newestBare[BALLOTS + 1];
+bool admits[BALLOTS + 1];
+byte admissions[BALLOTS + 1]; // the last that any of its reports knows of
 
 // In each group.
 byte base[BALLOTS + 1]; // the writes in its first state, a bit for each
@@ -113,10 +132,11 @@ byte inherited[BALLOTS + 1], kept[BALLOTS + 1], stored;
 
 // The final record: EMPTY until a node has left one.
 byte final;
-byte asked, holding; // how many nodes have taken it, and how many still hold it
+byte holders, asked, holding; // how many nodes are to have it, how many have taken it, and how many still hold it
 
 // The disk that was left behind with its memo: EMPTY until there is one.
 byte leftTip, leftPromised;
+bool leftRetired; // its tip names holders
 
 // Known only to the checker.
 byte committed; // a bit for each write
@@ -128,7 +148,7 @@ bool healed;
 // Nodes are interchangeable, so they are sorted after each step. That makes one
 // state of up to N! and lets five nodes be checked.
 hidden byte j, k, t;
-#define RANK(n) (n.promised | n.tip << 2 | n.stage << 6 | n.serves << 8 | n.trusted << 11 | n.spoiled << 12 | n.owns << 13 | n.holds << 14 | n.bare << 15 | n.memo << 16 | n.left << 17)
+#define RANK(n) (n.promised | n.tip << 2 | n.stage << 6 | n.serves << 8 | n.trusted << 11 | n.spoiled << 12 | n.owns << 13 | n.holds << 14 | n.bare << 15 | n.memo << 16 | n.left << 17 | n.mover << 18 | n.admitted << 19 | n.chosen << 21)
 #define TRADE(f) t = node[k].f; node[k].f = node[k + 1].f; node[k + 1].f = t
 inline sort() {
 	for (j : 1 .. N - 1) {
@@ -137,7 +157,7 @@ inline sort() {
 			:: RANK(node[k]) > RANK(node[k + 1]) ->
 				TRADE(promised); TRADE(tip); TRADE(stage); TRADE(serves);
 				TRADE(trusted); TRADE(counted); TRADE(spoiled); TRADE(owns); TRADE(holds); TRADE(bare);
-				TRADE(memo); TRADE(left)
+				TRADE(memo); TRADE(left); TRADE(mover); TRADE(admitted); TRADE(chosen)
 			:: else
 			fi
 		}
@@ -156,6 +176,7 @@ inline sort() {
 inline report() {
 	me.stage = CONFIRMED;
 	heard[b]++;
+	admissions[b] = MAX(admissions[b], me.admitted);
 	withLog[b] = withLog[b] + (me.tip != EMPTY);
 	sawRestarted[b] = sawRestarted[b] || (!me.trusted && me.tip != EMPTY);
 	newestBare[b] = (me.tip > newest[b] -> me.bare : newestBare[b] && (me.bare || me.tip < newest[b]));
@@ -172,6 +193,7 @@ inline promise() {
 	dropDeposit();
 #endif
 	me.promised = b;
+	me.admitted = (admits[b] && !me.mover -> MAX(me.admitted, b) : me.admitted);
 	me.stage = PROMISED;
 #ifndef SERVE_ON
 	me.serves = 0;
@@ -190,31 +212,42 @@ inline restart() {
 	me.serves = 0
 }
 
-// This is roll.bearsOut: with the node, a quorum has promised nothing beyond the node's last group.
+// This is roll.bearsOut: with the node, a quorum knows of no admission beyond the node's last group.
 #ifdef MEMO_BY_PROMISE
 #define LAST me.promised
 #else
 #define LAST GROUP(me.tip)
 #endif
-#define AGREES(n) (n < N && n != i && node[n % N].tip != EMPTY && node[n % N].promised <= LAST)
+#define AGREES(n) (n < N && n != i && node[n % N].tip != EMPTY && node[n % N].admitted <= LAST)
 #ifdef MEMO_UNASKED
 #define BORNE_OUT true
 #else
 #define BORNE_OUT (AGREES(0) + AGREES(1) + AGREES(2) + AGREES(3) + AGREES(4) + 1 >= QUORUM)
 #endif
 
+// One of those who agree is a holder that will never give the final record out.
+#if defined(MEMO_OF_RETIRED)
+#define VOIDS(n) (AGREES(n) && node[n % N].chosen)
+#elif defined(VOID_ANYWHERE)
+#define VOIDS(n) (AGREES(n) && !node[n % N].holds)
+#else
+#define VOIDS(n) (AGREES(n) && node[n % N].chosen && !node[n % N].holds)
+#endif
+#define VOIDED (VOIDS(0) || VOIDS(1) || VOIDS(2) || VOIDS(3) || VOIDS(4))
+
 // A process starts, and finds that its disk matches its memo. It asks the others at once: to ask later can only fail more often.
-inline recall() {
+inline recall(retired) {
 	restart();
 	me.stage = IDLE;
-	me.trusted = BORNE_OUT;
+	me.trusted = !me.mover || (BORNE_OUT && (!retired || VOIDED));
 	me.memo = me.trusted;
 	sort()
 }
 
 inline spoil() {
 	nSpoiled = nSpoiled + 1 - me.spoiled;
-	me.spoiled = true
+	me.spoiled = true;
+	me.admitted = 0
 }
 
 #ifdef FORGET_PROMISE
@@ -229,12 +262,20 @@ inline spoil() {
 #define MAY_SPOIL (nSpoiled == me.spoiled)
 #endif
 
+// An incarnation of the mover counts if it goes on from the last on its machine, or the ballot has named it.
+#ifdef ADMIT_UNNAMED
+#define COUNTS true
+#else
+#define COUNTS (!me.mover || me.memo || admits[b])
+#endif
+
 #define ASKS (phase[b] == COLLECTING && !(me.counted & 1 << b))
 
 // What passes between node i and the coordinator of ballot b.
 proctype Exchange(byte i, b) {
 end:	do
 	:: d_step { ASKS && b > me.promised -> promise() }
+#ifndef SHORT
 	:: d_step { ASKS && b > REMEMBERED -> restart(); promise() }
 	:: atomic { // The same, on a disk from any earlier time
 		ASKS && MAY_SPOIL ->
@@ -246,9 +287,10 @@ end:	do
 		skip;
 		d_step { restart(); promise() }
 	}
+#endif
 #ifndef SKIP_CONFIRM
 	:: d_step { // The second question; no promise counts after the first of these
-		phase[b] != CONFIGURED && me.promised == b && me.stage == PROMISED ->
+		phase[b] != CONFIGURED && me.promised == b && me.stage == PROMISED && COUNTS ->
 		phase[b] = CONFIRMING;
 		report();
 		sort()
@@ -267,6 +309,9 @@ end:	do
 		me.tip = START(b);
 #ifdef MEMO
 		me.memo = true;
+#endif
+#ifndef NO_MERGE
+		me.admitted = (me.mover -> 0 : MAX(me.admitted, admissions[b]));
 #endif
 #ifdef INSTALL_BARE
 		me.bare = true;
@@ -299,6 +344,9 @@ inline reclaim() {
 	me.tip = (final > me.tip -> final : me.tip);
 	me.promised = (GROUP(final) > me.promised -> GROUP(final) : me.promised);
 	me.trusted = true;
+#if defined(MEMO) && !defined(RELEASE_UNNOTED)
+	for (k : 0 .. N - 1) { node[k].admitted = (node[k].holds -> MAX(node[k].admitted, GROUP(final) + 1) : node[k].admitted) }
+#endif
 #ifndef RECLAIM_TWICE
 	for (k : 0 .. N - 1) { node[k].holds = false }
 	holding = 0;
@@ -312,6 +360,29 @@ inline reclaim() {
 #else
 #define VOID (holding < asked)
 #endif
+
+#ifdef RECLAIM_FROM_ONE
+#define HELD (asked == 1 && holding == 1)
+#else
+#define HELD (holding == holders)
+#endif
+
+#ifdef MEMO
+#define MAY_RETIRE (me.mover && leftTip == EMPTY)
+#else
+#define MAY_RETIRE true
+#endif
+
+inline retire(n) {
+	final = me.tip;
+	holders = n;
+	me.owns = true;
+#ifdef MEMO
+	leftTip = me.tip; leftPromised = me.promised; leftRetired = true; me.left = true;
+#endif
+	restart();
+	sort()
+}
 
 #define g (me.serves - 1)
 proctype Member(byte i) {
@@ -348,9 +419,9 @@ end:	do
 	}
 #endif
 #ifdef MEMO
-	:: d_step { me.memo -> recall() } // Crash, and start again on the same machine
+	:: d_step { me.memo -> recall(false) } // Crash, and start again on the same machine
 	:: d_step { // Crash, and start elsewhere with a copy of the disk
-		me.memo && leftTip == EMPTY ->
+		me.mover && me.memo && leftTip == EMPTY ->
 		leftTip = me.tip; leftPromised = me.promised; me.left = true;
 		restart();
 		me.stage = IDLE;
@@ -360,45 +431,52 @@ end:	do
 		sort()
 	}
 	:: d_step { // Come back to what was left behind
-		me.left && MAY_SPOIL ->
-		spoil();
+		me.left && (MAY_SPOIL || (me.tip == leftTip && me.promised == leftPromised)) ->
+		if
+		:: me.tip == leftTip && me.promised == leftPromised
+		:: else -> spoil()
+		fi;
 		me.tip = leftTip; me.promised = leftPromised;
 		leftTip = EMPTY; leftPromised = 0; me.left = false;
-		recall()
+		recall(leftRetired);
+		leftRetired = false
+	}
+#endif
+#ifdef SURVIVOR_VOUCHES
+#define SAME_LOG(n) (n < N && node[n % N].trusted && node[n % N].tip == me.tip)
+	:: d_step { // Lose power, and perhaps the last write
+		MAY_SPOIL && WROTE(me.tip) && me.tip != EMPTY ->
+		spoil();
+		me.tip--;
+		restart();
+		me.stage = IDLE;
+		me.trusted = SAME_LOG(0) || SAME_LOG(1) || SAME_LOG(2);
+		sort()
 	}
 #endif
 #ifdef BOOT_ID
-	:: d_step { me.memo && MAY_SPOIL && WROTE(me.tip) -> spoil(); me.tip--; recall() }
+	:: d_step { me.memo && MAY_SPOIL && WROTE(me.tip) -> spoil(); me.tip--; recall(false) }
 #endif
 #ifdef MEMO_FROM_ANYONE
-	:: d_step { !me.trusted && me.tip != EMPTY -> recall() }
+	:: d_step { !me.trusted && me.tip != EMPTY -> recall(false) }
 #endif
 #ifdef RETIRE
-	:: d_step { // Stop on purpose
-		me.serves > 0 && final == EMPTY ->
-		final = me.tip;
-		me.owns = true;
-#ifdef MEMO_OF_RETIRED
-		if
-		:: leftTip == EMPTY -> leftTip = me.tip; leftPromised = me.promised; me.left = true
-		:: else
-		fi;
-#endif
-		restart();
-		sort()
-	}
+	:: d_step { me.serves > 0 && final == EMPTY && MAY_RETIRE -> retire(QUORUM - 1) } // Stop on purpose, while others are away
+	:: d_step { me.serves > 0 && final == EMPTY && MAY_RETIRE -> retire(N - 1) }      // The same, while all serve
 	:: d_step { // Take the final record of a member of the same group
-		final != EMPTY && g == GROUP(final) && !me.holds && asked < QUORUM - 1 ->
+		final != EMPTY && g == GROUP(final) && !me.chosen && asked < holders ->
 		asked++;
 		holding++;
+		me.chosen = true;
 		me.holds = true;
 		sort()
 	}
 	:: d_step { // Reclaim it, in an incarnation that may have promised already
-		me.owns && !me.trusted && holding == QUORUM - 1 -> reclaim()
+		me.owns && !me.trusted && HELD -> reclaim()
 	}
 	:: d_step { // Reclaim it, in a new incarnation with an empty disk
-		me.owns && holding == QUORUM - 1 ->
+		me.owns && HELD ->
+		me.memo = false;
 		me.tip = EMPTY; me.promised = 0; me.stage = IDLE; me.serves = 0;
 		reclaim()
 	}
@@ -406,10 +484,10 @@ end:	do
 		me.holds -> dropDeposit(); sort()
 	}
 	:: d_step { // Void it before it has arrived
-		final != EMPTY && !me.owns && !me.holds && asked < QUORUM - 1 -> asked++
+		final != EMPTY && !me.owns && !me.chosen && asked < holders -> asked++; me.chosen = true; sort()
 	}
-	:: d_step { // An operator vouches, truly, for the disk of the node that left it
-		me.owns && !me.trusted && !me.spoiled && VOID ->
+	:: d_step { // An operator vouches, truly, for the disk of the node that left it, and has left no memo behind
+		me.owns && !me.trusted && !me.spoiled && !me.left && VOID ->
 		me.trusted = true;
 		sort()
 	}
@@ -429,6 +507,9 @@ init {
 	byte i, b;
 	atomic {
 		phase[0] = CONFIGURED;
+#ifdef MEMO
+		node[N - 1].mover = true;
+#endif
 		for (i : 0 .. N - 1) {
 #ifdef MEMO
 			me.memo = true;
@@ -436,6 +517,16 @@ init {
 			run Member(i);
 			for (b : 1 .. BALLOTS) { run Exchange(i, b) }
 		}
-		for (b : 1 .. BALLOTS) { run Coordinator(b) }
+		for (b : 1 .. BALLOTS) {
+#ifdef SHORT
+			admits[b] = b == 1;
+#elif defined(MEMO)
+			if
+			:: admits[b] = true
+			:: skip
+			fi;
+#endif
+			run Coordinator(b)
+		}
 	}
 }

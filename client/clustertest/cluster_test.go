@@ -252,3 +252,18 @@ func TestALogFollowsAFileThatOneTransactionMovesSeveralTimes(t *testing.T) {
 		wantNames(t, got, "/calls", "/stage/calls", "/ready", "/final")
 	}
 }
+
+func TestALogFollowsAFileThroughAnyNumberOfMoves(t *testing.T) {
+	const moves = 40
+	c := start(t)
+	must(t)(c.Apply(t.Context(), optest.Parse("put /0")))
+	for i := range moves {
+		must(t)(c.Move(t.Context(), fmt.Sprint("/", i), fmt.Sprint("/", i+1), client.MoveOptions{}))
+	}
+	for _, path := range []string{"/0", fmt.Sprint("/", moves)} {
+		events, err := c.Log(t.Context(), path, 100)
+		if err != nil || len(events) != moves+1 {
+			t.Errorf("the log of %s has %d events, and %v", path, len(events), err)
+		}
+	}
+}

@@ -251,3 +251,27 @@ func TestASaveThatWasOvertakenIsNeitherLostNorMadeAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestTheItemOfAnAppendThatWasOvertakenHasWhatOthersHadAppended(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := servertest.Start(t, 1), t.Context()
+	for i, inDoubt := range []write.SaveOptions{{}, finishing, {}} {
+		s, f := new(saboteur), fmt.Sprint("/", i)
+		c := dialWith(t, cluster, s.use)
+		must(t)(c.Put(ctx, f, []byte("one "), client.PutOptions{}))
+		h := servertest.LiveWriter(t, c, f)
+		ok(t, appendAndSync(openWriter(t, c, f), "two "))
+		ok(t, second(h.Append(ctx, []byte("three"))))
+		s.arm(false)
+		wantCode(t, second(h.Save(ctx, inDoubt)), client.ErrUnknown)
+		must(t)(c.Put(ctx, f, []byte("other"), client.PutOptions{Replace: true, Force: true}))
+		if goesOn := i == 2; goesOn {
+			ok(t, h.WriteAt(ctx, []byte("o"), 0))
+		}
+		saved, err := h.Save(ctx, finishing)
+		ok(t, err)
+		must(t)(c.RestoreTrash(ctx, saved.TrashID, f+" item"))
+		wantFile(t, c, f+" item", []byte("one two three"))
+		wantFile(t, c, f, []byte("other"))
+	}
+}

@@ -101,6 +101,15 @@ func TestListingOutlivesItsServer(t *testing.T) {
 	}
 }
 
+// lateEnding is a context that ends well after its deadline. No attempt begins past that, so the last one has time for
+// its answer. Without that answer, "outcome unknown" would be right.
+type lateEnding struct {
+	context.Context
+	deadline time.Time
+}
+
+func (c lateEnding) Deadline() (time.Time, bool) { return c.deadline, true }
+
 func TestWithoutQuorumAWriteIsKnownNotToHaveHappened(t *testing.T) {
 	t.Parallel()
 	cluster := servertest.Start(t, 3, servertest.RealTick)
@@ -112,7 +121,7 @@ func TestWithoutQuorumAWriteIsKnownNotToHaveHappened(t *testing.T) {
 	cluster.Kill((survivor + 2) % 3)
 	cluster.Await(survivor, func(s *api.ServerStatus) bool { return s.Committer == "" })
 
-	_, err := mkdir(within(t, 2*time.Second), c)
+	_, err := mkdir(lateEnding{within(t, 15*time.Second), time.Now().Add(2 * time.Second)}, c)
 	wantCode(t, err, client.ErrUnavailable)
 	_, err = c.Stat(within(t, time.Second), "/f")
 	wantCode(t, err, client.ErrUnavailable)

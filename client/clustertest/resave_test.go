@@ -226,3 +226,25 @@ func TestASaveToThatReplacesLeavesAPrivateFilePrivate(t *testing.T) {
 		}
 	}
 }
+
+// Such a record does not say whether its Writer had made the file.
+func TestTheAppendsInARecordOfFormat2AreAddedToNoOtherOutput(t *testing.T) {
+	c, ctx := start(t), t.Context()
+	w, err := c.OpenWriter(ctx, "/f", client.WriterOptions{Create: true, Spool: t.TempDir()})
+	ok(t, err)
+	ok(t, appendAndSync(w, "half "))
+	ok(t, second(w.Append([]byte("rest"))))
+	kept, err := w.Keep(t.TempDir(), client.Metadata{})
+	ok(t, err)
+	ok(t, w.Close())
+	record, err := os.ReadFile(kept + client.RecordSuffix)
+	ok(t, err)
+	old := strings.NewReplacer(`"format":3`, `"format":2`, `"own_appends":true`, `"in_place":true`).Replace(string(record))
+	ok(t, os.WriteFile(kept+client.RecordSuffix, []byte(old), 0o600))
+
+	must(t)(c.Put(ctx, "/f", []byte("new "), client.PutOptions{Replace: true}))
+	wantCode(t, second(c.Resave(ctx, kept, "")), client.ErrConflict)
+	wantFile(t, c, "/f", []byte("new "))
+	ok(t, second(c.Resave(ctx, kept, "/mine")))
+	wantFile(t, c, "/mine", []byte("half rest"))
+}

@@ -1,6 +1,7 @@
 package clustertest
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -106,6 +107,60 @@ func TestARestoreToAVersionUndoesRenamesWithinWhatWentWhole(t *testing.T) {
 	}
 }
 
+func TestARestoreToAVersionFollowsTransactionsAndUndeletes(t *testing.T) {
+	t.Parallel()
+	c, ctx := servertest.Start(t, 1).Client(), t.Context()
+	// A semicolon ends a transaction. "+" restores what was last removed from a path, and "!" writes a new file.
+	for i, story := range []string{
+		"out/calls tmp/calls, out/next tmp/calls; tmp",
+		"out/calls tmp/calls, out/next tmp/calls; tmp/calls",
+		"d/x tmp/y, tmp",
+		"out/calls out/old, out/next out/calls, out",
+		"out/calls, out/next out/calls; out/calls",
+		"out/calls; +out/calls; out/calls",
+		"out/calls; +out/calls; out/calls; +out/calls; out/calls",
+		"d; +d; d/e/x, d/e, d/x, d",
+		"d; +d; d",
+		"tmp/x, tmp; +tmp; +tmp/x; tmp",
+		"d/x; +d/x tmp/y; tmp",
+		"d/x; +d/x; d/x d/y; d",
+		"d/x d/y; d; +d tmp/d; tmp/d/e/x; tmp",
+		"!out/new; out/new; +out/new; out/new, out/calls",
+		"!out/new; out/new; +out/new; out/calls",
+	} {
+		top := fmt.Sprint("/", i)
+		paths, version := plantNamedFiles(t, c, top)
+		for steps := range strings.SplitSeq(story, "; ") {
+			tx := c.Begin()
+			for step := range strings.SplitSeq(steps, ", ") {
+				from, to, twoPaths := strings.Cut(strings.TrimLeft(step, "+!"), " ")
+				from, to = top+"/"+from, top+"/"+cmp.Or(to, from)
+				switch {
+				case step[0] == '+':
+					item, err := c.FindTrash(ctx, from)
+					ok(t, err)
+					tx.RestoreTrash(item.Id, to)
+				case step[0] == '!':
+					tx.Put(from, nil, client.PutOptions{})
+				case twoPaths:
+					tx.Move(from, to, client.MoveOptions{Replace: true})
+				default:
+					tx.RemoveAll(from, client.Guarded{Force: true})
+				}
+			}
+			must(t)(tx.Commit(ctx))
+		}
+		restored, err := c.RestorePath(ctx, top, client.RestoreOptions{From: version})
+		if err != nil || restored.Omissions() != nil {
+			t.Errorf("after %s: %q, %v", story, restored.Omissions(), err)
+		}
+		wantNamedFiles(t, c, paths, story)
+		if _, err := c.Stat(ctx, top+"/out/new"); err == nil && strings.Count(story, "new") == 4 {
+			t.Errorf("after %s, a file of a later version is back", story)
+		}
+	}
+}
+
 func TestARestoreToAVersionNamesWhatNewDirectoriesHavePassedOn(t *testing.T) {
 	t.Parallel()
 	c, ctx := servertest.Start(t, 1).Client(), t.Context()
@@ -162,4 +217,28 @@ func TestARestoreToAVersionAfterRandomMovesIsWholeOrFails(t *testing.T) {
 			t.Errorf("after %v: %v", story, err)
 		}
 	}
+}
+
+func TestManyRestoresInOneTransactionShareTheirPacks(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.Start(t, 1, func(_ int, cfg *server.NodeConfig) { cfg.Commit.CheckpointEvery = time.Hour })
+	c, ctx := cluster.Client(), t.Context()
+	var paths []string
+	planting, removal := c.Begin(), c.Begin()
+	for i := range 100 {
+		paths = append(paths, fmt.Sprintf("/%d/calls", i))
+		planting.Put(paths[i], []byte(paths[i]), client.PutOptions{Parents: true})
+		removal.RemoveAll(path.Dir(paths[i]), client.Guarded{Force: true})
+	}
+	good, removed := must(t)(planting.Commit(ctx)), must(t)(removal.Commit(ctx))
+	tx := c.Begin()
+	for _, file := range paths {
+		tx.Copy(path.Dir(file), path.Dir(file), client.CopyOptions{From: c.At(good)})
+	}
+	if commits := must(t)(tx.Commit(ctx)) - removed; commits >= 50 {
+		t.Errorf("the transaction took %d commits", commits)
+	}
+	cluster.Kill(0)
+	cluster.Restart(0)
+	wantNamedFiles(t, cluster.Client(), paths, "a restart")
 }

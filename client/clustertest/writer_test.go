@@ -444,7 +444,7 @@ func TestAClosedWriterSavesNothing(t *testing.T) {
 func TestAWriteThatTheSpoolRefusesChangesNothing(t *testing.T) {
 	t.Parallel()
 	c := dialWith(t, servertest.Start(t, 1), func(c *client.Config) { c.Budget = client.NewBudget(1 << 20) })
-	w, err := c.OpenWriter(t.Context(), "/f", client.WriterOptions{Create: true, Spool: t.TempDir() + "/gone"})
+	w, err := c.OpenWriter(t.Context(), "/f", client.WriterOptions{Create: true, Spool: os.DevNull})
 	ok(t, err)
 	defer w.Close()
 	ok(t, errors.Join(second(w.WriteAt([]byte("one"), 0)), second(w.WriteAt([]byte("two"), 4))))

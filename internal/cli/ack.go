@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"errors"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -29,7 +30,9 @@ programs wait for one write after another, and the members have lasting disks
 that do not fail together.
 
 Naming a version, changing a token and all maintenance always wait for the
-bucket. A change of the rule needs the admin of /.`,
+bucket. A change of the rule needs the admin of /.
+
+--wait exits 11 if a recovery may have undone writes since the command began.`,
 		Example: "  coppice ack replicated\n  ./job && coppice ack --wait && echo the bucket has it all",
 		Args:    cobra.MaximumNArgs(1),
 	}, func(in *invocation) error {
@@ -39,14 +42,15 @@ bucket. A change of the rule needs the admin of /.`,
 				return usagef("%v", err)
 			}
 		}
-		return in.connected(func(in *invocation) error { return in.ack(rule, wait) })
+		began := time.Now() // The wait for a server may last through a recovery.
+		return in.connected(func(in *invocation) error { return in.ack(rule, wait, began) })
 	})
 	cmd.Flags().BoolVar(&wait, "wait", false, "wait until the bucket has every write that has been answered so far")
 	return cmd
 }
 
 // ack changes the rule, unless that is empty, and prints it.
-func (in *invocation) ack(rule api.Ack, wait bool) (err error) {
+func (in *invocation) ack(rule api.Ack, wait bool, began time.Time) error {
 	if rule != "" {
 		if err := in.setAck(rule); err != nil {
 			return hint(err, api.Code_UNKNOWN, "run it again")
@@ -54,7 +58,12 @@ func (in *invocation) ack(rule api.Ack, wait bool) (err error) {
 	}
 	var stored uint64
 	if wait {
-		if stored, err = in.client.AwaitStored(in.ctx, 0); err != nil {
+		newest, err := in.client.Shallow().Version(in.ctx)
+		if err != nil {
+			return err
+		}
+		stored, err = in.client.Internal().Conn.AwaitStored(in.ctx, newest, began)
+		if err != nil {
 			return err
 		}
 	}

@@ -298,7 +298,8 @@ Collection is off until 'coppice gc --resume'.
 Every token is suspended until 'coppice token confirm' names it.
 The new cluster needs a new place for its own backups.
 
-It refuses a place that holds a tree, backups, or part of another backup.`,
+It refuses a place that holds a tree, backups, or part of another backup. But
+without --id or --accept-loss it goes on from its own run on an earlier backup.`,
 		Example: "  coppice backup restore s3://vault/tree --store s3://new/tree --keys keys --peers a:7300,b:7300,c:7300",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -356,6 +357,7 @@ func (f *restoreFlags) run(ctx context.Context, p *printer, url string) error {
 	}
 	if f.acceptLoss {
 		var printing sync.Mutex
+		copier.AcceptLoss = true
 		copier.Lost = func(err error) error {
 			printing.Lock()
 			defer printing.Unlock()

@@ -13,10 +13,10 @@ import (
 )
 
 // A shell waits for its completions, so they are few and quick, or there are none.
-const (
-	completionWait = 2 * time.Second
-	maxCompletions = 1000
-)
+const maxCompletions = 1000
+
+// completionWait is a variable so that tests need not depend on their machine's speed.
+var completionWait = 2 * time.Second
 
 // addCompletion adds cobra's own command, with the examples that it lacks.
 func addCompletion(root *cobra.Command) {

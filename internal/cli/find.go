@@ -28,7 +28,8 @@ func findCommand() *cobra.Command {
 
 Times are those at which the servers saw an entry's content, metadata or name change, and not its mtime.
 They are given as an age, such as 10m or 30d, or as a time, such as 2027-01-04 or '2027-01-04 09:00'.
---larger and --newer skip the directories that cannot have a match, so they are quick in any tree.`,
+--larger and --newer skip the directories that cannot have a match, so they are quick in any tree.
+A change is dated a moment before it can be seen, so to meet each one exactly once, use 'coppice watch'.`,
 		Example: "  coppice find /runs --name '*.bam' --larger 10GB\n  coppice find -l / --newer 10m --type f",
 		Args:    cobra.MinimumNArgs(1),
 	}
@@ -42,6 +43,7 @@ They are given as an age, such as 10m or 30d, or as a time, such as 2027-01-04 o
 	flags.Var((*momentValue)(&o.Newer), "newer", "only what has changed since then")
 	flags.Var((*momentValue)(&o.Older), "older", "only what has not changed since then")
 	flags.BoolVar(&o.Unfinished, "unfinished", false, "only files that are being written, or whose writer died")
+	refuseRepeats(cmd, "name", "type", "larger", "smaller", "newer", "older")
 	depth := depthFlag(cmd)
 	long := flags.BoolP("long", "l", false, "show mode, size, mtime and owner too")
 	withHuman(cmd, humanRows)

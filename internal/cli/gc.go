@@ -28,7 +28,9 @@ file only refers to.
 
 A collection goes by reference counts, and reads only what has changed since the last.
 With --audit or --recount it reads every directory. If anything has been discarded from
-the trash, --audit also rewrites every pack that holds dead bytes.
+the trash, --audit also rewrites every pack that holds dead bytes. It then exits with 5
+if the history, a pin, an upload or damage may still keep what was discarded, and
+names each. 'coppice lease' lists and drops pins and uploads.
 
 The tree records how long history and trash are kept. A server's flags can lengthen
 that, and only this command's --history and --trash can shorten it. That
@@ -131,7 +133,7 @@ func (in *invocation) collect(admin api.AdminClient, req *api.CollectRequest) er
 			c.GetStep(), humanize.IBytes(c.GetTracedBytes()), humanize.IBytes(c.GetCopiedBytes()), humanize.IBytes(c.GetDeletedBytes()))
 		return nil
 	})
-	if err == nil {
+	if last.GetStep() == "done" { // An audit may fail after that, for what it could not erase.
 		in.printCollection(last)
 	}
 	return midway(err)

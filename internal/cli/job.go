@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -13,6 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/client/admin"
 	"github.com/coppicefs/coppice/internal/base/retry"
 )
@@ -29,11 +31,14 @@ func repeatableJobCommand(cmd *cobra.Command, run func(*invocation, *grpc.Client
 	// For so long after that, the servers may be choosing a leader, or ending the earlier start.
 	const settling = 15 * time.Second
 	return timedCommand(cmd, func(in *invocation) error {
+		knownServers, stop := in.followServers()
+		defer stop()
 		var cutShort error
 		var cutAt time.Time
 		for range maxStarts {
 			began, left := false, false
 			in.broken = false
+			in.config.Servers = knownServers()
 			err := in.atIdleServer(func(in *invocation, conn *grpc.ClientConn) error {
 				err := run(in, conn)
 				began, left = true, api.CodeOf(err).Transient() && (in.broken || in.hasLeft(conn))
@@ -53,6 +58,26 @@ func repeatableJobCommand(cmd *cobra.Command, run func(*invocation, *grpc.Client
 		}
 		return cutShort
 	})
+}
+
+// followServers keeps an idle client until stop is called, since the members may be replaced while a job runs.
+func (in *invocation) followServers() (known func() []string, stop func()) {
+	ctx, cancel := context.WithCancel(in.ctx)
+	config := in.config
+	var idle atomic.Pointer[client.Client]
+	go func() {
+		if c, err := client.Dial(ctx, config); err == nil { // Otherwise the job's own call says what is wrong.
+			idle.Store(c)
+			<-ctx.Done()
+			_ = c.Close()
+		}
+	}()
+	return func() []string {
+		if c := idle.Load(); c != nil {
+			return c.Internal().Conn.ServersToDial()
+		}
+		return config.Servers
+	}, cancel
 }
 
 // hasLeft reports whether a server has stopped, or is stopping or starting.

@@ -41,7 +41,11 @@ func (in *invocation) list(dir string, recursive, long bool) error {
 		}
 		in.printRow(path, info, long)
 	}
-	for info, err := range in.view.List(in.ctx, dir, client.ListOptions{Recursive: recursive}) {
+	listing := in.view.List(in.ctx, dir, client.ListOptions{})
+	if recursive {
+		listing = in.view.Walk(in.ctx, dir)
+	}
+	for info, err := range listing {
 		if errors.Is(err, client.ErrNotDirectory) {
 			if info, err = in.view.Stat(in.ctx, dir); err == nil {
 				row(dir, info)

@@ -34,6 +34,7 @@ func runMount(in *invocation, flags mountFlags) error {
 		pin, err := in.client.Pin(in.ctx, version)
 		switch {
 		case errors.Is(err, api.Code_NEEDS_UPGRADE): // Nothing is collected until the upgrade.
+			defer in.client.Internal().Conn.PinLater(version)()
 		case err != nil:
 			return err
 		default:

@@ -14,7 +14,7 @@ import (
 // newest is the word for the newest version. No guard takes it, since it would hold whatever had changed.
 const newest = "@now"
 
-// parseView is Client.ParseView with the word for the newest version. A version that has been given that name comes first.
+// parseView is Client.ParseView with the word for the newest version. A version that an earlier release gave that name comes first.
 func (in *invocation) parseView(text string) (client.View, error) {
 	view := in.client.ParseView(text)
 	if text != newest {
@@ -25,6 +25,18 @@ func (in *invocation) parseView(text string) (client.View, error) {
 		return in.client.View, nil
 	}
 	return view, err
+}
+
+// numberOrNewest is number with the word for the newest version, for a flag that is no guard.
+func (in *invocation) numberOrNewest(version string) (uint64, error) {
+	if version != newest {
+		return in.number(version)
+	}
+	view, err := in.parseView(version)
+	if err != nil {
+		return 0, err
+	}
+	return view.Version(in.ctx)
 }
 
 // namesAmong returns those of some versions that are names which the token may see.

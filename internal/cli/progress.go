@@ -54,6 +54,9 @@ func (in *invocation) withProgress(path string, run func(*mirror.Progress) error
 	close(ended)
 	<-erased
 	dropped := in.warnOfACLs(&progress)
+	if top := progress.ShutTop.Load(); top != nil {
+		in.warn("%s: its mode goes from %o to %o, since its source is that private; chmod opens it again", top.Path, top.From, top.To)
+	}
 	files := progress.Files.Load()
 	if err != nil && files > 0 {
 		return fmt.Errorf("after %d files were copied: %w", files, err)

@@ -48,6 +48,9 @@ It leaves a marker in the bucket, which STOPS THE OLD SERVERS FOR GOOD, also
 those that are only paused or come back later. That rests on their clocks and
 on the store's delay: only revoking their credentials is certain.
 
+It also raises the tree to this release's format, as 'coppice upgrade' does.
+To keep an older format, recover with the release that the servers had.
+
 It then waits until the log stands still, finds its end, and checks the tree.
 If something is missing it names that, and exits with code 10.
 If it is cut short, run it again, unless 'coppice status' shows the tree.`,
@@ -131,6 +134,10 @@ func (f *recoverFlags) run(ctx context.Context, p *printer) error {
 	if f.DryRun {
 		next = "a dry run: nothing was changed"
 	}
+	next = fmt.Sprintf("a recovered tree is in format %d, whatever it was in, and releases from before that cannot use it\n", commitlog.Format) + next
+	if plan.Growing {
+		next = "servers are still writing, so a real recovery would find later versions\n" + next
+	}
 	if plan.Replicated {
 		next = "writes were answered once replicated, so up to 2 s of them are lost, unless a --disk had them\n" +
 			"a recovered tree answers once stored, until you run 'coppice ack replicated'\n" + next
@@ -139,7 +146,7 @@ func (f *recoverFlags) run(ctx context.Context, p *printer) error {
 	p.print(object{
 		"tree": plan.Tree, "version": plan.Head.Number, "time_ms": plan.TimeMs, "stranded": plan.Stranded,
 		"damaged": plan.Damaged, "unchecked": append([]string{}, plan.Unchecked...), "dry_run": f.DryRun,
-		"was_replicated": plan.Replicated,
+		"was_replicated": plan.Replicated, "growing": plan.Growing, "format": commitlog.Format,
 	}, "tree %s goes on from version %d, of %s\n%d later commits lie beyond a gap, and are left out\n%d things are missing or damaged; %s\n%s",
 		plan.Tree, plan.Head.Number, clock(time.UnixMilli(plan.TimeMs)), plan.Stranded, plan.Damaged, checked, next)
 	if plan.LostWrites && keys != nil && !f.DryRun {

@@ -46,7 +46,8 @@ a helper that it kills, or else needs --stops-daemons.
 
 Work that is not published is kept on this machine, until you give it to --publish or --drop.
 It is never published twice, however often that is tried. --list shows it, after a kill too.
-Files that a kill may have cut off are published as unfinished.`,
+All that a failed task wrote is published as unfinished, and so is a file that a process had open
+when SIGKILL ended it.`,
 		Example: `  coppice run /runs/42 -- tar -xf /tmp/src.tar
   coppice run --publish-failed /runs/42 -- sh -c 'make >make.log 2>&1'
   coppice run --list
@@ -55,12 +56,12 @@ Files that a kill may have cut off are published as unfinished.`,
 	var flags runFlags
 	set := cmd.Flags()
 	set.StringVar(&flags.spool, "spool", "", "local `DIR` for the work (default: coppice in the user's cache)")
-	set.BoolVar(&flags.publishFailed, "publish-failed", false, "publish even if the command fails, as for its logs")
+	set.BoolVar(&flags.publishFailed, "publish-failed", false, "publish even if the command fails, as for its logs; all that it wrote is then unfinished")
 	set.BoolVar(&flags.stopsDaemons, "stops-daemons", false,
 		"publish even if a signal stops a background process; files that it had open, or that had just changed, are unfinished")
 	set.BoolVar(&flags.unfinished, "unfinished", false, "let the command read files that are being written, or whose writer died")
 	set.StringVar(&flags.group, "group", "",
-		"give new entries this `GROUP`; in a user's task their group otherwise gets no more than others, but in a setgid directory")
+		"give new entries this `GROUP`, in setgid directories too; outside those, a user's otherwise get no rights for their group")
 	set.StringVar(&flags.publish, "publish", "", "run nothing, and publish the `WORK` that was kept")
 	set.BoolVar(&flags.force, "force", false,
 		"with --publish: win every conflict but with a live writer, and trash what loses; a PATH may name another directory")

@@ -118,7 +118,7 @@ func adviceFor(kept *workspace.KeptError) string {
 		publish = "'coppice run --publish %s' publishes it, unless that has happened"
 	}
 	if kept.Cut && !errors.Is(kept, workspace.ErrDamaged) {
-		publish += " (files that may have been cut off stay unfinished)"
+		publish += " (as unfinished files, until 'coppice finish' accepts them)"
 	}
 	if errors.Is(kept, workspace.ErrStopped) {
 		publish = "a script that stops a process must wait for it, or be run with --stops-daemons; " + publish

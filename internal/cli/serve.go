@@ -89,7 +89,7 @@ func (f *serveFlags) add(flags *pflag.FlagSet) {
 	flags.Int64Var(&limits.Connections, "token-connections", defaults.Connections, "the most connections of one token")
 	flags.Int64Var(&limits.Watchers, "token-watchers", defaults.Watchers, "the most watchers of one token")
 	flags.Int64Var(&limits.Calls, "token-calls", defaults.Calls, "the most listings and other calls that one token may have under way")
-	flags.Int64Var(&limits.Leases, "token-leases", defaults.Leases, "the most uploads, pins and clients with locks that one token may have in the cluster")
+	flags.Int64Var(&limits.Leases, "token-leases", defaults.Leases, "the most uploads and clients with locks that one token may have in the cluster, and as many pins")
 	flags.BoolVar(&f.node.Commit.Rival, "rival", false, "commit even when not the leader; slow, and for fault tests")
 	_ = flags.MarkHidden("rival")
 }
@@ -138,6 +138,7 @@ func (f *serveFlags) run(cmd *cobra.Command, adjust func(*server.NodeConfig)) (e
 	cfg.Location = server.LocationOf(f.store.config)
 	cfg.MachineTimes = server.MachineTimes
 	cfg.StoreTime, cfg.Probe, cfg.HeadForeign, cfg.LastLeap = s3.Time, s3.Probe, s3.HeadForeign, s3.LastLeap
+	cfg.SigningKnown = s3.SigningKnown()
 	cfg.ProbeSize = s3.ProbeSize
 	if cfg.Dir != "" && (f.diskCache > 0 || !cmd.Flags().Changed("disk-cache")) {
 		disk := diskcache.Directory{Path: filepath.Join(cfg.Dir, "packs"), Direct: f.directDisk}

@@ -14,7 +14,7 @@ func syncCommand() *cobra.Command {
 		Short: "Make a directory like another, copying only what differs",
 		Long: `Make PATH hold what LOCAL holds or, with --get, the reverse. Only files that differ are copied, each whole
 or not at all. So after an interruption, run it again. In the tree, what is replaced or deleted goes to the trash.
-On the local disk it is gone for good.
+On the local disk it is gone for good. A different file that is put into PATH while the sync runs is not replaced: the sync fails.
 
 Files of one size and mtime are compared byte by byte, unless an earlier sync left them equal and neither has changed
 or moved since. That is remembered in coppice/sync, in the user's cache directory.
@@ -26,14 +26,15 @@ No right to read is ever added to what exists. The tree stores no ACLs: each tha
 A file that is still being written, a FIFO or a socket is left out and named, and the command fails once it has copied the rest.
 
 --delete removes only what it saw. It refuses if the two sides have no file in common, if something was moved
-into PATH during the last minute, or if the destination ends in a slash, as /runs/$id does if id is not set.`,
+into PATH during the last minute, or if the destination ends in a slash, as /runs/$id does if id is not set.
+Without --force, an upload through S3 that is under way stays, with the directories that lead to it.`,
 		Example: "  coppice sync /data/sequencer/run42 /runs/42\n  coppice sync --get --delete /reference reference",
 		Args:    cobra.ExactArgs(2),
 	}
 	var s mirror.Syncer
 	get := cmd.Flags().Bool("get", false, "copy from the tree to the local disk")
 	cmd.Flags().BoolVar(&s.Delete, "delete", false, "first remove from the destination what the source lacks")
-	cmd.Flags().BoolVar(&s.Force, "force", false, "skip the refusals of --delete, and replace open files")
+	cmd.Flags().BoolVar(&s.Force, "force", false, "skip the refusals of --delete, and replace files that are open or have just come")
 	cmd.Flags().BoolVarP(&s.DryRun, "dry-run", "n", false, "print what would be copied or deleted, and change nothing")
 	verbose := cmd.Flags().BoolP("verbose", "v", false, "print what is copied or deleted")
 	kinds := []argument{localPath, treePath}

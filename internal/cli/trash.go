@@ -45,7 +45,8 @@ func trashListCommand() *cobra.Command {
 		Use:   "list [PATH]",
 		Short: "List what can still be restored, or what of that was at or beneath a path",
 		Long: `List what can still be restored, or what of that was at or beneath a path.
-If the path went to the trash with a directory above it, that directory is listed.`,
+If the path went to the trash with a directory above it, that directory is listed.
+So is the output of a writer that another displaced from it, as PATH.~VERSION~.`,
 		Example: "  coppice trash list\n  coppice trash list --newest-first --limit 20 /runs/42",
 		Args:    cobra.MaximumNArgs(1),
 	}
@@ -56,7 +57,8 @@ If the path went to the trash with a directory above it, that directory is liste
 	return clientCommand(cmd, func(in *invocation) error {
 		defer in.table("ID\tREMOVED\tBY\tSIZE\tPATH")()
 		var listed uint64
-		o := client.TrashOptions{Path: in.arg(0, ""), Holders: true, Since: since(), After: *after, NewestFirst: *newestFirst}
+		o := client.TrashOptions{Path: in.arg(0, ""), Since: since(), After: *after, NewestFirst: *newestFirst}
+		o.Holders, o.Displaced = true, true
 		for item, err := range in.client.ListTrash(in.ctx, o) {
 			if err != nil {
 				return err
@@ -64,6 +66,9 @@ If the path went to the trash with a directory above it, that directory is liste
 			if item.HiddenPath != "" {
 				in.warn("%s has gone to the trash as item %s, which this token may not read", item.HiddenPath, item.Id)
 				continue
+			}
+			if item.Held != nil {
+				in.warn("item %s is all of %s: to discard only %s, restore the item elsewhere first", item.Id, item.Path, o.Path)
 			}
 			when, entry := time.UnixMilli(item.TimeMs), item.Entry
 			in.print(object{
@@ -94,6 +99,8 @@ come back that were at or beneath PATH in that version, to the places that they 
 still be in the history; after that, use --since. Without either, the last removal is undone: the newest item,
 and those that the same token, user and machine removed before it with no pause of a minute or more.
 If older items stay, or some that others removed meanwhile, the command says how many, and how to get them.
+Items expire one by one. The command says if the start of a removal may have expired. With --from it names
+what is no longer in the trash, and exits with 11. What a failed task had staged does not come back.
 
 Of several items from one path, the newest comes back, and a directory that was removed whole comes back
 as it was then. Each item that so stays in the trash is named. With --since, the exit code is then 4.
@@ -115,7 +122,7 @@ unless that has unfinished files.`,
 			to += "/" // It says that the item is a directory.
 		}
 		if strings.HasPrefix(what, "/") || !itemID.MatchString(what) && relativeInMount(what) {
-			version, err := in.number(*from)
+			version, err := in.numberOrNewest(*from)
 			if err != nil {
 				return err
 			}
@@ -129,7 +136,7 @@ unless that has unfinished files.`,
 			return usagef("--since and --from go with a PATH, not an ID")
 		}
 		done, err := in.client.RestoreItem(in.ctx, what, to)
-		in.warnOfShut(done)
+		in.warnOfRestore(done)
 		err = hintIfNoID(what, hint(err, client.ErrExists, restoreElsewhere))
 		return in.wrote(object{"id": what, "restored": 1}, done.Version, err)
 	}, otherWord, treePath)
@@ -148,7 +155,11 @@ func hintIfNoID(word string, refusal error) error {
 
 const restoreElsewhere = "give a NEW-PATH to restore it somewhere else"
 
-func (in *invocation) warnOfShut(done client.Restored) {
+// warnOfRestore tells how the outcome of a restore differs from what was removed.
+func (in *invocation) warnOfRestore(done client.Restored) {
+	for _, omission := range done.Omissions() {
+		in.warn("%s", omission)
+	}
 	for _, item := range done.Shut {
 		in.warn("%s had mode %o, and is now open only to its owner: its former directory may have been private", item.Path, item.Entry.GetMode())
 	}
@@ -156,18 +167,12 @@ func (in *invocation) warnOfShut(done client.Restored) {
 
 func (in *invocation) restorePath(path string, o client.RestoreOptions) error {
 	done, err := in.client.RestorePath(in.ctx, path, o)
-	for _, item := range done.Left {
-		in.warn("item %s, from %s, stays in the trash", item.Id, item.Path)
+	in.warnOfRestore(done)
+	if len(done.Gone) > 0 && errors.Is(err, client.ErrExpired) {
+		return hintedError{err, fmt.Sprintf("'coppice restore --from %d' brings each back from the history", o.From)}
 	}
-	in.warnOfShut(done)
 	if err != nil && done.Items > 0 && !errors.Is(err, client.ErrExists) {
 		return fmt.Errorf("after %d items came back (--since finds the rest): %w", done.Items, afterCopies(err, true))
-	}
-	if done.Older.Items > 0 {
-		in.warn("%v: --from %d or --since brings them back", done.Older, done.Older.Version)
-	}
-	if done.Others > 0 {
-		in.warn("%d items that others removed from there meanwhile stay in the trash: --since brings them back", done.Others)
 	}
 	if o.From != 0 {
 		err = hint(err, client.ErrExpired, "--since brings back all that was removed, to the places from which it went")
@@ -184,7 +189,8 @@ func trashEmptyCommand() *cobra.Command {
 of a file, and files that were removed one by one, are items of their own. Older versions still have the files until
 the history has passed. The next collection then erases their bytes from the bucket, but
 for old copies of very small files, which the monthly audit erases. 'coppice gc --audit'
-does both at once. A named version, a clone or a backup keeps its own files.`,
+does both at once, and fails if an open file or an upload may still keep them.
+A named version, a clone or a backup keeps its own files.`,
 		Example: "  coppice trash empty /runs/42\n  coppice trash empty --all",
 		Args:    cobra.MaximumNArgs(1),
 	}
@@ -211,7 +217,7 @@ does both at once. A named version, a clone or a backup keeps its own files.`,
 // warnOfOtherItems keeps a user who means to erase a path from overlooking its earlier contents.
 func (in *invocation) warnOfOtherItems(arg string) {
 	path, _ := in.trashPath(arg) // It has been checked.
-	for _, err := range in.client.ListTrash(in.ctx, client.TrashOptions{Path: path, Holders: true}) {
+	for _, err := range in.client.ListTrash(in.ctx, client.TrashOptions{Path: path, Holders: true, Displaced: true}) {
 		if err == nil {
 			in.warn("other items from %s stay in the trash: 'coppice trash list' with that path shows them", path)
 		}

@@ -82,6 +82,29 @@ func refuseVoidFlags(cmd *cobra.Command) {
 	}
 }
 
+// refuseRepeats refuses a second value for each of the named flags. It is for conditions, which must all hold.
+// For a setting, a later flag overrides an earlier one, as wrappers and aliases expect.
+func refuseRepeats(cmd *cobra.Command, names ...string) {
+	for _, name := range names {
+		flag := cmd.Flags().Lookup(name)
+		flag.Value = &single{Value: flag.Value}
+	}
+}
+
+// single is a flag that takes one value.
+type single struct {
+	pflag.Value
+	given *string
+}
+
+func (v *single) Set(text string) error {
+	if v.given != nil && *v.given != text {
+		return fmt.Errorf("it takes one value, and has %q already", *v.given)
+	}
+	v.given = &text
+	return v.Value.Set(text)
+}
+
 // needFlag refuses, with a reason, a command line that has none of the named flags.
 func needFlag(cmd *cobra.Command, why string, names ...string) {
 	checkFlags(cmd, func(flags *pflag.FlagSet) error {

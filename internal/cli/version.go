@@ -38,7 +38,7 @@ full paths. All projects share one set of names.`,
 	}
 	at := versionFlag(cmd, "at", "name this earlier `VERSION` instead")
 	return clientCommand(cmd, func(in *invocation) error {
-		named, err := in.number(*at)
+		named, err := in.numberOrNewest(*at)
 		if err != nil {
 			return err
 		}
@@ -212,7 +212,11 @@ A version has the paths of its time. If PATH has been moved since, --was says wh
 	rivalFlags(cmd, "seen", "force")
 	needFlag(cmd, "it says which version to go back to; 'coppice trash restore' undoes a delete", "from")
 	return clientCommand(withUnfinished(cmd), func(in *invocation) error {
-		view, path := in.client.ParseView(*from), in.args[0]
+		path := in.args[0]
+		view, err := in.parseView(*from)
+		if err != nil {
+			return err
+		}
 		if err := refuseOpenEnd(cmd.Flags().Arg(0)); err != nil && (!*force || *was != "") {
 			return err
 		}

@@ -23,7 +23,7 @@ whichever servers fail. It runs until it is interrupted, or for --timeout.`,
 	}
 	from := versionFlag(cmd, "from", "start with the changes made after this `VERSION`")
 	clientCommand(cmd, func(in *invocation) error {
-		after, err := in.number(*from)
+		after, err := in.numberOrNewest(*from)
 		if err != nil {
 			return err
 		}

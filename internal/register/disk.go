@@ -44,6 +44,8 @@ type fileDisk struct {
 	run      run    // of that slot
 	hasRing  bool
 	readOnly bool
+
+	leftovers leftovers
 }
 
 func openFileDisk(dir string) (Disk, error) {
@@ -98,6 +100,9 @@ func (d *fileDisk) Load() ([]byte, [][]byte, error) {
 	if d.readOnly {
 		return newest, d.run.parcels, nil
 	}
+	if info, err := d.file.Stat(); err != nil || info.Size() > ringStart {
+		d.leftovers.note(0)
+	}
 	// The last incarnation may have died before its sync. The other slot, which is
 	// the next to be overwritten, would then be the only durable one.
 	return newest, d.run.parcels, durable.Sync(d.file)
@@ -106,6 +111,12 @@ func (d *fileDisk) Load() ([]byte, [][]byte, error) {
 func (d *fileDisk) Save(record []byte, parcels ...[]byte) error {
 	if len(record) > slotSize-slotHeader-runSize {
 		return fmt.Errorf("a record of %d bytes does not fit its slot", len(record))
+	}
+	erases := d.mustErase()
+	if erases {
+		if err := d.erase(); err != nil {
+			return err
+		}
 	}
 	r, err := d.writeRun(parcels)
 	if err != nil {
@@ -120,6 +131,12 @@ func (d *fileDisk) Save(record []byte, parcels ...[]byte) error {
 	}
 	if err := durable.SyncData(d.file); err != nil {
 		return err
+	}
+	if erases {
+		d.leftovers = leftovers{}
+	}
+	if r.start != d.run.start || r.length != d.run.length {
+		d.leftovers.note((r.start + r.length - d.run.start - d.run.length + 2*ringSize) % ringSize)
 	}
 	d.sequence, d.run = s.sequence, r
 	return nil

@@ -7,6 +7,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -84,7 +85,12 @@ func TestTheLargestRecordFitsItsSlot(t *testing.T) {
 	}
 	state := &pb.State{Value: make([]byte, MaxValue), Swaps: most, Successors: members}
 	tip := &pb.Tip{Ballot: most, Term: most, Index: most, Members: members, State: state}
-	reopen(t, t.TempDir(), string(encode(&pb.Record{Identity: strings.Repeat("i", maxIdentity), Promised: most, Tip: tip})))
+	admissions := &pb.Admissions{Anybody: most / 2}
+	for i := range 100 {
+		admissions = merged(admissions, admitting(most-uint64(i), strconv.Itoa(i)))
+	}
+	record := &pb.Record{Identity: strings.Repeat("i", maxIdentity), Promised: most, Tip: tip, Admissions: admissions}
+	reopen(t, t.TempDir(), string(encode(record)))
 }
 
 func FuzzSlot(f *testing.F) {

@@ -2,6 +2,7 @@ package register_test
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -129,6 +130,48 @@ func TestAMemberWithASlowDiskRejoins(t *testing.T) {
 		s.Crash("c")
 		s.Disk("b").SetLatency(time.Millisecond)
 		s.pass(time.Minute)
+		s.wantServing("a", "b")
+	})
+}
+
+// The two that are left restart in turn. Whichever is running then must not throw the other's final record away for the hung one.
+func TestAHungDiskKeepsNoRestartedMemberOut(t *testing.T) {
+	for name, stop := range map[string]func(*scenario, string){
+		"crash": func(s *scenario, address string) { s.Kill(address) }, "clean stop": (*scenario).restCleanly, "reboot": (*scenario).stopCleanly,
+	} {
+		for i, hung := range machines[:3] {
+			t.Run(name+" "+hung, func(t *testing.T) {
+				play(t, 3, func(s *scenario) {
+					sound := slices.Delete(slices.Clone(machines[:3]), i, i+1)
+					s.leadFrom(sound[0])
+					s.Disk(hung).SetLatency(1000 * time.Hour)
+					s.pass(10 * time.Second)
+					for _, address := range slices.Concat(sound, sound) {
+						stop(s, address)
+						s.pass(10 * time.Second)
+						s.Boot(address)
+						s.pass(10 * time.Second)
+						s.wantServing(sound...)
+					}
+				})
+			})
+		}
+	}
+}
+
+// The holder's note takes longer than any call for the record waits.
+func TestAHolderWithASlowDiskGivesARecordBack(t *testing.T) {
+	play(t, 3, func(s *scenario) {
+		s.Crash("c")
+		s.wantServing("a", "b")
+		s.stopCleanly("b")
+		s.Disk("a").SetLatency(3 * time.Second)
+		s.Boot("b")
+		s.pass(20 * time.Second)
+		s.Disk("a").SetLatency(time.Millisecond)
+		if s.leader("b") == "" {
+			t.Error("b has not rejoined")
+		}
 		s.wantServing("a", "b")
 	})
 }

@@ -85,7 +85,7 @@ func (n *Node) change(ctx context.Context, request *pb.ChangeRequest) error {
 	}
 	// A newcomer is in no group, so it is a promise that tries its disk.
 	for _, address := range without(successors, members...) {
-		ballot := &pb.Ballot{Identity: record.GetIdentity(), Number: r.nextBallot(), Coordinator: n.address}
+		ballot := &pb.Ballot{Identity: record.GetIdentity(), Number: r.nextBallot(), Coordinator: n.address, Admissions: new(pb.Admissions)}
 		r[address] = n.collect(ctx, ballot, []string{address}, nil, func(roll) bool { return false })[address]
 		if r[address] == nil {
 			return fmt.Errorf("%w: %s has not confirmed that it can write its disk", ErrUnavailable, address)

@@ -5,20 +5,23 @@ package register
 // has all that was promised or acknowledged on this machine.
 //
 // The member may have run somewhere else meanwhile, as on another machine or in a container, and have left this memo
-// and this disk behind together. But it was doubted there. So it counted for nothing until so many others had promised a
-// ballot that every quorum has one of them. A node is therefore trusted once a quorum shows no promise beyond its last group.
+// and this disk behind together. So a node is trusted once a quorum knows of no such admission: see admissions.go.
 //
 // Invariants:
 //   - The memo names a record before anything is answered that rests on that record.
 //   - Only a proven incarnation keeps a memo. Any other erases it with its first write.
-//   - A memo never counts beside a final record, since each could be used without the other.
+//   - Beside a final record, a memo counts only once a holder has voided that, and is one of the quorum.
 //
 // It is assumed that no machine's memory goes back in time, and that nobody vouches for a member which has left a memo behind.
 
 import (
 	"bytes"
+	"context"
 	"crypto/sha256"
+	"maps"
 	"slices"
+
+	pb "github.com/coppicefs/coppice/internal/register/registerpb"
 )
 
 // Memory keeps a member's memo for each register, until the machine restarts. It may lose one at any time, but
@@ -75,14 +78,41 @@ func (m *memo) close() {
 	}
 }
 
-// recall trusts this incarnation if a roll bears out its memo. Once it has promised a ballot, it has no memo left.
-func (n *Node) recall(r roll) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
+// recalling reports whether the memo may yet prove this incarnation. Once that has promised a ballot, it has no memo left.
+// The caller holds n.mu.
+func (n *Node) recalling() bool {
 	tip := n.record.GetTip()
-	untouched := n.trust == doubted && n.saving.revision == 0
-	if untouched && n.memo.matched && len(tip.GetHolders()) == 0 && r.bearsOut(n.address, tip) {
+	// A holder of an earlier release does not note that it has given a record out. Any ballot with such a node may admit anybody.
+	holdersNote := len(tip.GetHolders()) == 0 || admissionsOf(n.record).GetAnybody() < tip.GetBallot()
+	return n.trust == doubted && n.saving.revision == 0 && n.memo.matched && holdersNote
+}
+
+// recall trusts this incarnation if a roll bears out its memo, and brings the roll up to date.
+func (n *Node) recall(ctx context.Context, r roll) {
+	if !r[n.address].GetRecalling() || r[n.address].GetIncarnation() != n.incarnation || !r.bearsOut(n.address) {
+		return
+	}
+	if tip := r[n.address].GetRecord().GetTip(); len(tip.GetHolders()) > 0 {
+		voided := n.peers.gather(ctx, r.able(tip.GetHolders()).addresses(), func(ctx context.Context, holder string) (*pb.Report, error) {
+			if err := n.voidAt(ctx, holder, tip); err != nil {
+				return nil, err
+			}
+			return n.peers.describeOne(ctx, holder)
+		}, nil)
+		maps.Copy(r, voided)
+		sure := r.witnesses(n.address).able(voided.addresses()).any(func(holder *pb.Report) bool {
+			// One that has gone back to an earlier release since has lost its notes.
+			return admissionsOf(holder.GetRecord()).GetAnybody() < tip.GetBallot()
+		})
+		if !sure || !r.bearsOut(n.address) {
+			return
+		}
+	}
+	n.mu.Lock()
+	if n.recalling() {
 		n.trust = proven
 		n.logger.Info("register: the disk is as this machine remembers it, so this node is trusted")
 	}
+	n.mu.Unlock()
+	r[n.address] = n.describe()
 }

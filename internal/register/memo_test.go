@@ -1,12 +1,18 @@
 package register_test
 
 import (
+	"crypto/sha256"
 	"path"
 	"sync"
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
+	"github.com/coppicefs/coppice/internal/base/retry"
+	"github.com/coppicefs/coppice/internal/lab/known"
 	"github.com/coppicefs/coppice/internal/register"
+	pb "github.com/coppicefs/coppice/internal/register/registerpb"
 	"github.com/coppicefs/coppice/internal/register/registertest"
 )
 
@@ -30,6 +36,123 @@ func TestProcessesThatCrashRejoinWhileAnotherMemberIsGone(t *testing.T) {
 			}
 		})
 	}
+}
+
+// restCleanly stops a process on purpose, on a machine that stays up.
+func (s *scenario) restCleanly(address string) {
+	_ = s.Node(address).Retire(s.t.Context()) // It may have nobody to leave its record with.
+	s.Kill(address)
+}
+
+// In each story c ends up gone or useless, and a and b have their disks and their memos.
+func TestTwoMembersWithTheirMemosServe(t *testing.T) {
+	for name, story := range map[string]func(s *scenario){
+		"both are stopped cleanly": func(s *scenario) {
+			s.Crash("c")
+			s.restCleanly("a")
+			s.restCleanly("b")
+		},
+		"c dies while b is stopped cleanly": func(s *scenario) {
+			s.Separate("b", "a") // If b chose a holder, it would be c.
+			time.AfterFunc(10*time.Millisecond, s.Heal)
+			s.restCleanly("b")
+			s.write("a")
+			s.Crash("c")
+		},
+		"c has promised what its disk did not take": func(s *scenario) {
+			s.Kill("c")
+			s.Disk("c").SetFull(true)
+			s.Boot("c")
+			s.wantServing("a", "b")
+			s.Kill("b")
+		},
+		"the others have regrouped while b was down": func(s *scenario) {
+			s.Kill("b")
+			for _, address := range []string{"a", "c"} {
+				s.respawn(address)
+				s.wantServing("a", "c")
+			}
+			s.Crash("c")
+		},
+		"b crashes between a promise and its group": func(s *scenario) {
+			struck := make(chan struct{})
+			strike := sync.OnceFunc(func() {
+				s.Kill("b", "c")
+				close(struck)
+			})
+			s.Intercept(func(c registertest.Call) {
+				if path.Base(c.Method) == "Install" {
+					strike()
+				}
+			})
+			s.restartOn("c", nil)
+			<-struck
+		},
+		"a member has been replaced while b was down": func(s *scenario) {
+			s.Boot("d")
+			check(s.t, s.Node("a").Add(s.t.Context(), "d"))
+			s.wantWhole("a", "b", "c", "d")
+			s.Kill("b")
+			check(s.t, s.Node("a").Remove(s.t.Context(), "d", false))
+			s.wantServing("a", "c")
+			s.Crash("c", "d")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, 3, func(s *scenario) {
+				s.write("a")
+				story(s)
+				s.Boot("a")
+				s.Boot("b")
+				s.pass(5 * time.Second)
+				s.wantServing("a", "b")
+			})
+		})
+	}
+}
+
+// b goes on elsewhere by its final record, and writes with c. Its only holder, a, hears nothing more, and restarts.
+func TestAHolderRemembersThatItHasGivenARecordOut(t *testing.T) {
+	for _, wentBack := range []bool{false, true} {
+		play(t, 3, func(s *scenario) {
+			s.Kill("c")
+			s.restCleanly("b")
+			disk, memo := s.Disk("b").Image(), s.Disk("b").Memo()
+			s.Disk("b").SetMemo(nil)
+			s.Intercept(func(c registertest.Call) {
+				if c.From == "a" || c.To == "a" && path.Base(c.Method) != "Reclaim" {
+					retry.Sleep(s.t.Context(), time.Hour)
+				}
+			})
+			s.Boot("b")
+			s.Boot("c")
+			s.pass(10 * time.Second)
+			s.wantServing("b", "c")
+
+			s.Kill("a", "b", "c")
+			s.Intercept(nil)
+			s.Disk("b").Restore(disk)
+			s.Disk("b").SetMemo(memo)
+			if wentBack {
+				s.dropAdmissions("a")
+			}
+			s.Boot("a")
+			s.Boot("b")
+			s.wantWaiting("waiting for c", "a", "b")
+		})
+	}
+}
+
+// dropAdmissions leaves a stopped member's disk and memo as a run of an earlier release would.
+func (s *scenario) dropAdmissions(address string) {
+	disk, record := s.Disk(address), new(pb.Record)
+	check(s.t, proto.Unmarshal(disk.Image().Record, record))
+	record.Admissions = nil
+	data, err := proto.Marshal(record)
+	check(s.t, err)
+	disk.Restore(&registertest.Image{Record: data, Parcels: disk.Image().Parcels})
+	sum := sha256.Sum256(data)
+	disk.SetMemo(sum[:])
 }
 
 func TestACrashDuringASaveLeavesAMemoThatMatches(t *testing.T) {
@@ -60,6 +183,13 @@ func TestNoMemoLetsAnOldDiskVote(t *testing.T) {
 		"it has run elsewhere": func(s *scenario) (image, []byte) {
 			defer s.wantWhole("a", "b", "c")
 			return leave(s)
+		},
+		"it has run elsewhere, and c has lost its disk since": func(s *scenario) (image, []byte) {
+			disk, memo := leave(s)
+			s.wantWhole("a", "b", "c")
+			s.restartOn("c", nil)
+			s.wantWhole("a", "b", "c")
+			return disk, memo
 		},
 		"it has reclaimed its final record elsewhere": func(s *scenario) (image, []byte) {
 			s.Separate("c", "a", "b")
@@ -185,4 +315,53 @@ func TestAValueIsUncheckedOnlyIfItRestsOnDisks(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Nobody can tell this from TestNoMemoLetsAnOldDiskVote: see journal/one-rule-for-a-memo.md.
+func TestTwoMembersServeAfterAPowerCutOfOne(t *testing.T) {
+	known.Bug(t)
+	play(t, 3, func(s *scenario) {
+		s.Crash("c")
+		s.write("a")
+		s.restartOn("b", s.Disk("b").Image())
+		s.wantServing("a", "b")
+	})
+}
+
+// The other holder alone cannot give b its record, since c alone could let b's memo count: see journal/one-rule-for-a-memo.md.
+func TestTwoMembersServeIfTheThirdFailsDuringAReboot(t *testing.T) {
+	known.Bug(t)
+	play(t, 3, func(s *scenario) {
+		s.write("a")
+		s.stopCleanly("b")
+		s.Disk("c").SetFull(true)
+		s.Boot("b")
+		s.wantServing("a", "b")
+	})
+}
+
+func TestACrashDuringTheReplacementOfADeadMember(t *testing.T) {
+	play(t, 3, func(s *scenario) {
+		s.Crash("c")
+		s.Boot("d")
+		struck := make(chan struct{})
+		strike := sync.OnceFunc(func() {
+			s.Kill("a", "b")
+			close(struck)
+		})
+		s.Intercept(func(c registertest.Call) {
+			if path.Base(c.Method) == "Install" {
+				strike()
+				<-s.t.Context().Done()
+			}
+		})
+		a := s.Node("a")
+		go func() { _ = a.Add(s.t.Context(), "d") }()
+		<-struck
+		s.Intercept(nil)
+		s.Boot("a")
+		s.Boot("b")
+		s.pass(5 * time.Second)
+		s.wantServing("a", "b", "d")
+	})
 }

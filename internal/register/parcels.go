@@ -102,7 +102,7 @@ func recordWith(record *pb.Record, parcels [][]byte) *pb.Record {
 	if tip == nil {
 		return record
 	}
-	return &pb.Record{Identity: record.GetIdentity(), Promised: record.GetPromised(), Tip: &pb.Tip{
+	return &pb.Record{Identity: record.GetIdentity(), Promised: record.GetPromised(), Admissions: record.GetAdmissions(), Tip: &pb.Tip{
 		Ballot: tip.GetBallot(), Term: tip.GetTerm(), Index: tip.GetIndex(), Members: tip.GetMembers(),
 		Holders: tip.GetHolders(), State: stateWith(tip.GetState(), parcels),
 	}}

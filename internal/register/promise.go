@@ -24,6 +24,8 @@ func (n *Node) describe() *pb.Report {
 		Trusted:     n.trust != doubted || (planted.On(planted.VoteFromOldDisk) && n.record.GetTip() != nil),
 		Vouched:     n.trust == vouched,
 		MatchedMemo: n.memo.matched,
+		Proven:      n.trust == proven,
+		Recalling:   n.recalling(),
 		Serving:     n.group != nil,
 		Saved:       n.saving.durable >= n.joinedAt,
 		Saving:      n.saving.durable < n.saving.revision,
@@ -91,6 +93,7 @@ func (n *Node) promise(ctx context.Context, ballot *pb.Ballot) error {
 		}
 		n.leave()
 		clear(n.deposits)
+		n.note(orAnybody(ballot.GetAdmissions(), ballot.GetNumber()))
 		revision = n.save(ballot.GetIdentity(), ballot.GetNumber(), n.record.GetTip())
 	})
 	if err != nil {
@@ -123,6 +126,7 @@ func (n *Node) join(configuration *pb.Configuration) error {
 			n.lineage = lineage
 			n.changed.fire()
 		}
+		n.note(orAnybody(configuration.GetAdmissions(), configuration.GetBallot()))
 		n.joinedAt = n.save(n.record.GetIdentity(), configuration.GetBallot(), n.group.tip())
 		n.expected, n.expectedFor = configuration.GetFirst(), electionTicks
 		n.relink(configuration.GetMembers())

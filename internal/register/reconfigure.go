@@ -18,18 +18,24 @@ import (
 // there is a leader that is its job. Without one it falls to whoever notices,
 // low addresses first; ballots make it harmless if several do.
 func (n *Node) keepReconfiguring(ctx context.Context) {
-	stranded := 0 // how many roll calls in a row found the register so
+	var waits waits
 	for ; ctx.Err() == nil; n.clock.sleep(ctx, retryTicks) {
 		n.mu.Lock()
 		idle := n.group.content() || n.record.GetTip() == nil
 		n.mu.Unlock()
 		if idle {
-			stranded = 0
+			waits.stranded, waits.recalling = 0, 0
 		} else {
-			stranded = n.review(ctx, stranded)
+			waits = n.review(ctx, waits)
 		}
 	}
 }
+
+// waits counts the roll calls in a row that found the register stranded, and those that found a node about to be proven by its memo.
+type waits struct{ stranded, recalling int }
+
+// maxRecalling bounds the wait for such a node, which may be unable to call the roll itself.
+const maxRecalling = 3
 
 func (n *Node) takeTurn(ctx context.Context) error {
 	n.queued.Add(1)
@@ -42,24 +48,27 @@ func (n *Node) takeTurn(ctx context.Context) error {
 	}
 }
 
-// review calls the roll and acts on it. It returns the new count of stranded roll calls.
-func (n *Node) review(ctx context.Context, stranded int) int {
+// review calls the roll and acts on it. It returns the new counts.
+func (n *Node) review(ctx context.Context, before waits) waits {
 	r := n.callRoll(ctx)
-	n.recall(r)
+	n.recall(ctx, r)
+	if r.awaitsRecall() && before.recalling < maxRecalling {
+		return waits{before.stranded, before.recalling + 1}
+	}
 	r = r.able(involved(r.newest()))
 	if r[n.address] == nil || !r.suffices() {
-		return 0
+		return waits{}
 	}
 	serving := r.serving()
 	switch {
 	case serving[n.address].GetLeader() == n.address:
 		if n.decided() == nil && len(serving) == len(r.able(r.newest().GetMembers())) {
-			return 0
+			return waits{}
 		}
 	case !r.stranded():
-		return 0
-	case stranded < 2*slices.Index(r.addresses(), n.address):
-		return stranded + 1
+		return waits{}
+	case before.stranded < 2*slices.Index(r.addresses(), n.address):
+		return waits{before.stranded + 1, before.recalling}
 	}
 	select {
 	case n.turn <- struct{}{}:
@@ -69,7 +78,7 @@ func (n *Node) review(ctx context.Context, stranded int) int {
 		<-n.turn
 	default: // whoever has the turn is about to make this roll out of date
 	}
-	return 0
+	return waits{}
 }
 
 func (n *Node) callRoll(ctx context.Context) roll {
@@ -104,8 +113,13 @@ func (n *Node) reconfigure(ctx context.Context, r roll) error {
 	n.update(func() { n.forming = true })
 	defer n.update(func() { n.forming = false })
 	ballot := &pb.Ballot{Identity: r[n.address].GetRecord().GetIdentity(), Number: r.nextBallot(), Coordinator: n.address}
+	ballot.Admissions = r.admissions(ballot.GetNumber())
 	decided := n.decided()
 	before, _ := n.Watch()
+
+	awaitsDisks := func(promised roll) bool {
+		return n.stillSaving(ctx, ballot, r, without(r.addresses(), promised.addresses()...))
+	}
 
 	// Newcomers promise first: until the others do, the old group keeps serving,
 	// and a newcomer with a slow or failing disk costs it nothing.
@@ -120,10 +134,16 @@ func (n *Node) reconfigure(ctx context.Context, r roll) error {
 			return errors.New("no newcomer promised")
 		}
 		defer n.drain(ctx)()
+	} else if sound := r.sound(); decided == nil && len(sound) > 0 && len(sound) < len(r) {
+		// Without a leader too, those who serve promise last. They may hold final records, which must not be lost for nothing.
+		rest = sound.addresses()
+		promised = n.collect(ctx, ballot, without(r.addresses(), rest...), sound, awaitsDisks)
+		if !promised.suffices() {
+			return errors.New("too few newcomers promised")
+		}
+		maps.DeleteFunc(promised, func(address string, _ *pb.Report) bool { return sound[address] != nil })
 	}
-	promised = n.collect(ctx, ballot, rest, promised, func(promised roll) bool {
-		return n.stillSaving(ctx, ballot, r, without(r.addresses(), promised.addresses()...))
-	})
+	promised = n.collect(ctx, ballot, rest, promised, awaitsDisks)
 
 	confirmed := n.confirm(ctx, ballot, promised)
 	if !confirmed.suffices() {
@@ -192,10 +212,12 @@ func (n *Node) stillSaving(ctx context.Context, ballot *pb.Ballot, before roll, 
 // would then know nothing of each other. Those who answer a second time, in the
 // same incarnation, were all bound at the moment between the two questions.
 //
-// Only the first answer has the parcels, so a node whose tip has changed since is left out.
+// Only the first answer has the parcels, so a node whose tip has changed since is left out. So is one that has restarted
+// since the roll call, unless the ballot admits it.
 func (n *Node) confirm(ctx context.Context, ballot *pb.Ballot, promised roll) roll {
 	confirmed := n.peers.describe(ctx, promised.addresses()).where(func(address string, report *pb.Report) bool {
 		return report.GetIncarnation() == promised[address].GetIncarnation() &&
+			(report.GetProven() || lastAdmitted(ballot.GetAdmissions(), address) == ballot.GetNumber()) &&
 			report.GetRecord().GetPromised() == ballot.GetNumber() &&
 			compareTips(report.GetRecord().GetTip(), promised[address].GetRecord().GetTip()) == 0
 	})

@@ -25,8 +25,9 @@ import (
 //
 //   - There are enough holders to make a quorum with the node. No group can then be formed
 //     unless the node reclaims its record, or a holder promises a ballot.
+//   - All that serve with the node are holders, so that whichever is left can void the record, and let the node's memo count.
 //   - A holder takes a record only while it serves in the same group, and drops it when it promises.
-//   - A holder gives a record to one incarnation only, and that needs it from every holder.
+//   - A holder gives a record to one incarnation only, and that needs it from every holder. It notes that as an admission.
 //   - The node chooses its holders once. A second choice could be reclaimed a second time.
 //
 // After a power cut there is neither such a record nor a memo, and only an operator can vouch for the disk. That would let
@@ -43,6 +44,7 @@ const retireTries = 10
 type deposit struct {
 	final     *pb.FinalRecord
 	claimedBy uint64 // The incarnation that has been given it; 0 if none has.
+	notedIn   uint64 // The revision that has the note of that.
 }
 
 // Retire ends this incarnation's part in the register, so that the next can rejoin even
@@ -69,6 +71,7 @@ func (n *Node) Retire(ctx context.Context) error {
 // withdraw ends this incarnation's part for good. The caller holds n.mu.
 func (n *Node) withdraw() {
 	n.retired = true
+	clear(n.deposits) // Its own final record could not note that it has given one out.
 	n.leave()
 }
 
@@ -85,7 +88,7 @@ func (n *Node) chooseHolders(ctx context.Context) (final *pb.FinalRecord, revisi
 	needed := quorum(tip.GetMembers()) - 1
 	inGroup := func(r roll) []string {
 		return r.where(func(_ string, report *pb.Report) bool {
-			return report.GetServing() && report.GetRecord().GetTip().GetBallot() == tip.GetBallot()
+			return report.GetServing() && !report.GetStalled() && report.GetRecord().GetTip().GetBallot() == tip.GetBallot()
 		}).addresses()
 	}
 	others := inGroup(n.peers.gather(ctx, without(tip.GetMembers(), n.address), n.peers.describeOne,
@@ -97,7 +100,7 @@ func (n *Node) chooseHolders(ctx context.Context) (final *pb.FinalRecord, revisi
 		}
 		n.withdraw()
 		last := proto.CloneOf(n.record.GetTip())
-		last.Holders = others[:needed]
+		last.Holders = others
 		revision = n.save(n.record.GetIdentity(), n.record.GetPromised(), last)
 		final = &pb.FinalRecord{Id: rand.Text(), Address: n.address, Record: n.record, Holders: last.GetHolders()}
 	})
@@ -132,16 +135,21 @@ func (n *Node) hold(final *pb.FinalRecord) error {
 }
 
 // release returns the record that the caller left here, or an empty one.
-func (n *Node) release(request *pb.ReclaimRequest) *pb.FinalRecord {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	d, found := n.deposits[request.GetAddress()]
-	if !found || (d.claimedBy != 0 && d.claimedBy != request.GetIncarnation()) {
-		return new(pb.FinalRecord)
-	}
-	d.claimedBy = request.GetIncarnation()
-	n.deposits[request.GetAddress()] = d
-	return d.final
+func (n *Node) release(ctx context.Context, request *pb.ReclaimRequest) (*pb.FinalRecord, error) {
+	final, revision := new(pb.FinalRecord), uint64(0)
+	n.update(func() {
+		d := n.deposits[request.GetAddress()]
+		if d.final.GetRecord() == nil || (d.claimedBy != 0 && d.claimedBy != request.GetIncarnation()) {
+			return
+		}
+		if d.claimedBy == 0 { // If each repeat made a write of its own, none would outwait a slow disk.
+			n.note(admitting(d.final.GetRecord().GetPromised()+1, request.GetAddress()))
+			d.claimedBy, d.notedIn = request.GetIncarnation(), n.save(n.record.GetIdentity(), n.record.GetPromised(), n.record.GetTip())
+			n.deposits[request.GetAddress()] = d
+		}
+		final, revision = d.final, d.notedIn
+	})
+	return final, n.awaitSaved(ctx, revision)
 }
 
 // void forgets the record that a member left in a group, and takes its place in case it is still on its way.
@@ -158,11 +166,11 @@ func (n *Node) reclaim(ctx context.Context) {
 	answers := make(map[string]*pb.FinalRecord)
 	for {
 		n.mu.Lock()
-		trusted := n.trust != doubted
+		needless := n.trust != doubted || n.recalling() // To reclaim the record would void the memo.
 		unasked := without(union(n.seeds, involved(n.record.GetTip())), n.address)
 		n.mu.Unlock()
 		unasked = slices.DeleteFunc(unasked, func(address string) bool { return answers[address] != nil })
-		if trusted || len(unasked) == 0 {
+		if needless || len(unasked) == 0 {
 			return
 		}
 		for _, address := range unasked {
@@ -200,6 +208,7 @@ func (n *Node) adopt(record *pb.Record) {
 			return
 		}
 		tip := slices.MaxFunc([]*pb.Tip{record.GetTip(), n.record.GetTip()}, compareTips)
+		n.note(admissionsOf(record))
 		n.save(record.GetIdentity(), max(record.GetPromised(), n.record.GetPromised()), tip)
 		n.trust = reclaimed
 		n.logger.Info("register: reclaimed the record that this node left when it stopped")
@@ -251,13 +260,17 @@ func (n *Node) voidFinalRecord(ctx context.Context, tip *pb.Tip, stopped []strin
 		if slices.Contains(stopped, address) {
 			return true
 		}
-		err := n.peers.briefly(ctx, address, func(ctx context.Context, c pb.RegisterClient) error {
-			_, err := c.Void(ctx, &pb.VoidRequest{Address: n.address, Ballot: tip.GetBallot()})
-			return err
-		})
-		if err == nil {
+		if n.voidAt(ctx, address, tip) == nil {
 			return true
 		}
 	}
 	return len(tip.GetHolders()) == 0
+}
+
+// voidAt makes sure that one holder never again gives out the record that this node left at tip.
+func (n *Node) voidAt(ctx context.Context, holder string, tip *pb.Tip) error {
+	return n.peers.briefly(ctx, holder, func(ctx context.Context, c pb.RegisterClient) error {
+		_, err := c.Void(ctx, &pb.VoidRequest{Address: n.address, Ballot: tip.GetBallot()})
+		return err
+	})
 }

@@ -6,6 +6,7 @@ package register
 // Invariants:
 //   - The ring has room for two runs, so a save never touches the run of the record before it.
 //   - The two writes may land in either order. So a slot counts only if its run matches the checksum in it.
+//   - A parcel may hold a file that is to be erased. So a later save overwrites whatever lies outside the newest run.
 
 import (
 	"bytes"
@@ -14,6 +15,7 @@ import (
 	"hash/crc32"
 	"io"
 	"slices"
+	"time"
 )
 
 const (
@@ -22,6 +24,8 @@ const (
 	maxRun     = MaxParcelBytes + MaxParcels*lengthSize
 	ringSize   = 2 * (maxRun + slotSize)
 	runSize    = 12 // This is the size of a run's description in a slot.
+	// eraseAfter spares a busy ring, which overwrites its dropped parcels sooner by itself.
+	eraseAfter = 10 * time.Second
 )
 
 // run is the parcels of one record, and where they are.
@@ -77,6 +81,47 @@ func (d *fileDisk) writeRun(parcels [][]byte) (run, error) {
 		r.add(parcel)
 	}
 	return r, inRing(d.file.WriteAt, data, at)
+}
+
+// leftovers says whether the ring may hold parcels outside the newest run.
+type leftovers struct {
+	since   time.Time // It is zero if there are none.
+	written int       // So many bytes of parcels have been written since.
+}
+
+// note follows a save that may have dropped parcels, and has written so many bytes of others.
+func (l *leftovers) note(written int) {
+	l.written += written
+	if l.since.IsZero() || l.written >= ringSize {
+		*l = leftovers{since: time.Now()}
+	}
+}
+
+// mustErase reports whether the next save would erase something.
+func (d *fileDisk) mustErase() bool {
+	return !d.leftovers.since.IsZero() && time.Since(d.leftovers.since) >= eraseAfter
+}
+
+// erase writes zeros over all that is outside the newest run. The older slot loses its parcels, but the newest is durable.
+func (d *fileDisk) erase() error {
+	piece, zeros := make([]byte, 16*slotSize), make([]byte, slotSize)
+	for done := d.run.length; done < ringSize; done += len(piece) {
+		piece = piece[:min(len(piece), ringSize-done)]
+		clear(piece)
+		at := d.run.start + done
+		if err := inRing(d.file.ReadAt, piece, at%ringSize); err != nil && !errors.Is(err, io.EOF) {
+			return err
+		}
+		for page := range slices.Chunk(piece, slotSize) {
+			if !bytes.Equal(page, zeros[:len(page)]) {
+				if err := inRing(d.file.WriteAt, zeros[:len(page)], at%ringSize); err != nil {
+					return err
+				}
+			}
+			at += len(page)
+		}
+	}
+	return nil
 }
 
 // makeRing gives the file its full size, once, so that later saves change no metadata and need no free space.

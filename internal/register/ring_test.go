@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 )
 
 // Saves go round the ring several times. After some, a power cut keeps only a part of the pages that the save changed.
@@ -61,5 +63,45 @@ func TestATornSaveLeavesOneRecordWithAllItsParcels(t *testing.T) {
 	}
 	if torn == 0 {
 		t.Error("no save was torn")
+	}
+}
+
+func TestDroppedParcelsLeaveTheFile(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			dir := t.TempDir()
+			open := func() (Disk, [][]byte) {
+				disk, err := openFileDisk(dir)
+				must(err)
+				_, parcels, err := disk.Load()
+				must(err)
+				return disk, parcels
+			}
+			disk, _ := open()
+			secret, kept := bytes.Repeat([]byte("secret"), MaxParcelBytes/8), []byte("kept")
+			for range 3 { // The last goes round the ring's end.
+				must(disk.Save([]byte("record")))
+				must(disk.Save([]byte("record"), secret, kept))
+			}
+			must(disk.Save([]byte("record"), kept))
+			if restarts {
+				must(disk.Close())
+				disk, _ = open()
+			}
+			time.Sleep(time.Minute)
+			must(disk.Save([]byte("record"), kept))
+			must(disk.Close())
+
+			file, err := os.ReadFile(filepath.Join(dir, fileName))
+			must(err)
+			if bytes.Contains(file, []byte("secret")) {
+				t.Errorf("a dropped parcel is still there; after a restart: %v", restarts)
+			}
+			disk, parcels := open()
+			must(disk.Close())
+			if len(parcels) != 1 || !bytes.Equal(parcels[0], kept) {
+				t.Errorf("the parcels are %.20q", parcels)
+			}
+		})
 	}
 }

@@ -81,15 +81,6 @@ func (r roll) restsOnDisks() bool {
 	return tip.GetState().GetSwaps() > 0 && (misses(tip.GetMembers()) || misses(tip.GetState().GetSuccessors()))
 }
 
-// bearsOut reports whether a node makes a quorum with others that have a log, and none has promised a ballot beyond the node's tip.
-// The node's own promise is no measure: an incarnation elsewhere, with an empty disk, could have given it again.
-func (r roll) bearsOut(address string, tip *pb.Tip) bool {
-	others := r.where(func(other string, report *pb.Report) bool {
-		return other != address && slices.Contains(tip.GetMembers(), other) && report.GetRecord().GetTip() != nil
-	})
-	return len(others)+1 >= quorum(tip.GetMembers()) && others.nextBallot() <= tip.GetBallot()+1
-}
-
 func quorum(members []string) int { return len(members)/2 + 1 }
 
 // involved returns the members of a log and their successors.
@@ -121,6 +112,11 @@ func (r roll) serving() roll {
 	return r.where(func(_ string, report *pb.Report) bool {
 		return report.GetServing() && report.GetRecord().GetTip().GetBallot() == ballot
 	})
+}
+
+// sound returns the nodes that are in the newest group, and whose disks are not known to hang.
+func (r roll) sound() roll {
+	return r.serving().where(func(_ string, report *pb.Report) bool { return !report.GetStalled() })
 }
 
 // checkNames refuses a node that was reached by another name than its own. It would find
@@ -177,6 +173,9 @@ func (r roll) configuration(ballot *pb.Ballot, decided *pb.Tip) *pb.Configuratio
 	}
 	if planted.On(planted.InstallBare) {
 		c.State = stateWith(c.GetState(), make([][]byte, len(c.GetState().GetParcels())))
+	}
+	for _, report := range r {
+		c.Admissions = merged(c.GetAdmissions(), admissionsOf(report.GetRecord()))
 	}
 	for _, address := range c.GetMembers() {
 		c.Incarnations = append(c.Incarnations, r[address].GetIncarnation())

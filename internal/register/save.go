@@ -93,7 +93,7 @@ func decodeRecord(data []byte) (*pb.Record, error) {
 
 // save replaces the record in memory, and returns the revision to wait for.
 func (n *Node) save(identity string, promised uint64, tip *pb.Tip) uint64 {
-	n.record = &pb.Record{Identity: identity, Promised: promised, Tip: tip}
+	n.record = &pb.Record{Identity: identity, Promised: promised, Tip: tip, Admissions: n.record.GetAdmissions()}
 	n.saving.revision++
 	select {
 	case n.dirty <- struct{}{}:
@@ -131,11 +131,13 @@ func (n *Node) keepSaving(ctx context.Context) {
 	}
 }
 
-// tryDisk has the record written again, if other members count on this one.
+// tryDisk has the record written again, if other members count on this one, or the disk has dropped parcels to erase.
 func (n *Node) tryDisk() {
+	file, isFile := n.disk.(*fileDisk)
+	erases := isFile && file.mustErase()
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if r := n.record; n.group != nil && len(r.GetTip().GetMembers()) > 1 {
+	if r := n.record; n.group != nil && (erases || len(r.GetTip().GetMembers()) > 1) {
 		n.save(r.GetIdentity(), r.GetPromised(), r.GetTip())
 	}
 }

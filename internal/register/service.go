@@ -130,8 +130,9 @@ func (s service) Deposit(_ context.Context, final *pb.FinalRecord) (*pb.Empty, e
 	return &pb.Empty{}, refusal(s.node.hold(final))
 }
 
-func (s service) Reclaim(_ context.Context, request *pb.ReclaimRequest) (*pb.FinalRecord, error) {
-	return s.node.release(request), nil
+func (s service) Reclaim(ctx context.Context, request *pb.ReclaimRequest) (*pb.FinalRecord, error) {
+	final, err := s.node.release(ctx, request)
+	return final, refusal(err)
 }
 
 func (s service) Void(_ context.Context, request *pb.VoidRequest) (*pb.Empty, error) {

@@ -46,6 +46,11 @@ func TestSimulationWithMemos(t *testing.T) {
 	simulate(t, func(s *simulation) { s.cleanStops, s.memos = true, true })
 }
 
+// TestSimulationWithMoves has members go on elsewhere, and come back to the disks and the memos that they have left behind.
+func TestSimulationWithMoves(t *testing.T) {
+	simulate(t, func(s *simulation) { s.cleanStops, s.memos, s.left = true, true, map[string]belongings{} })
+}
+
 // TestSimulationWithDeposedLeaders keeps cutting the leader off from the other members, while the outsider reaches all of them and reads.
 func TestSimulationWithDeposedLeaders(t *testing.T) {
 	simulate(t, func(s *simulation) { s.deposals = true })
@@ -83,6 +88,13 @@ type simulation struct {
 	cleanStops bool
 	memos      bool
 	deposals   bool
+	left       map[string]belongings // It is nil unless members move.
+}
+
+// belongings are what a member has left on a machine that stays up.
+type belongings struct {
+	disk *registertest.Image
+	memo []byte
 }
 
 // Crash is a power cut, unless memos are to outlast it.
@@ -111,6 +123,9 @@ func (s *simulation) run(t *testing.T) {
 		time.Sleep(time.Duration(math.Pow(1000, s.random.Float64()) * float64(time.Millisecond)))
 		s.Logger.Info("fault", "what", s.fault(ctx))
 		s.demandParcels(t)
+		if s.left != nil && s.random.IntN(4) == 0 {
+			s.Logger.Info("fault", "what", s.move(ctx, s.pick()))
+		}
 		if s.deposals && s.random.IntN(15) == 0 {
 			s.Logger.Info("fault", "what", s.depose(ctx))
 		}
@@ -313,11 +328,33 @@ func (s *simulation) ambush(ctx context.Context, y string) string {
 	s.Crash(y)
 	s.Crash(witnesses...)
 	s.Disk(y).Restore(image)
+	if left, moved := s.left[y]; moved {
+		s.Disk(y).Restore(left.disk)
+		s.Disk(y).SetMemo(left.memo)
+		delete(s.left, y)
+	}
 	for _, address := range append(laggards, y) {
 		s.Boot(address)
 	}
 	time.Sleep(500 * time.Millisecond)
 	return fmt.Sprint("ambush by ", y, " and ", laggards)
+}
+
+// move has x go on with a copy of its disk, where no memo is. If it has done so before, it comes back in an ambush.
+func (s *simulation) move(ctx context.Context, x string) string {
+	if _, moved := s.left[x]; moved {
+		return s.ambush(ctx, x)
+	}
+	if node := s.Node(x); node != nil && s.random.IntN(2) == 0 {
+		limited, cancel := context.WithTimeout(ctx, time.Second)
+		_ = node.Retire(limited)
+		cancel()
+	}
+	s.Kill(x)
+	s.left[x] = belongings{s.Disk(x).Image(), s.Disk(x).Memo()}
+	s.Disk(x).SetMemo(nil)
+	s.Boot(x)
+	return "move " + x
 }
 
 // depose cuts the leader off from all but the outsider, who reads until it has had time to step down.

@@ -37,7 +37,11 @@ func (n *Node) Status(ctx context.Context) Status {
 	r := n.callRoll(ctx)
 	s := r.status()
 	if tip := r.newest(); tip != nil && !slices.Contains(involved(tip), n.address) {
-		s.Waiting = strings.TrimSuffix(n.address+" is not a member, and waits to be added; "+s.Waiting, "; ")
+		standing := " is not a member, and waits to be added; "
+		if r[n.address].GetRecord().GetTip() != nil {
+			standing = " is not a member any more, and can be stopped; "
+		}
+		s.Waiting = strings.TrimSuffix(n.address+standing+s.Waiting, "; ")
 	}
 	return s
 }

@@ -75,3 +75,16 @@ func TestStatusTellsOfADiskThatHangsWhileNothingIsWritten(t *testing.T) {
 		s.wantWhole("a", "b", "c")
 	})
 }
+
+func TestARemovedMemberDoesNotWaitToBeAdded(t *testing.T) {
+	play(t, 4, func(s *scenario) {
+		check(s.t, s.Node("a").Remove(s.t.Context(), "d", false))
+		s.Boot("e")
+		s.wantWhole("a", "b", "c")
+		for address, want := range map[string]string{"d": "can be stopped", "e": "waits to be added"} {
+			if status := s.Node(address).Status(s.t.Context()); !strings.Contains(status.Waiting, want) {
+				s.t.Errorf("%s says %q", address, status.Waiting)
+			}
+		}
+	})
+}

@@ -49,9 +49,11 @@ func TestAFinalRecordIsVoidOnceItsNodeHasBeenVouchedFor(t *testing.T) {
 func TestAnOperatorVouchesForANodeWhoseHolderHasStopped(t *testing.T) {
 	play(t, 3, func(s *scenario) {
 		s.write("a")
+		s.Kill("c") // So a is the only holder.
 		s.stopCleanly("b")
 		s.Crash("a")
 		s.Boot("b")
+		s.Boot("c")
 		s.wantWaiting("coppice member vouch b", "b", "c")
 		wantError(s.t, s.vouch("b"), register.ErrUnavailable)
 		wantError(s.t, register.Vouch(s.t.Context(), s.Start("second operator").Dial, "b", "c"), register.ErrUnavailable)

@@ -6,8 +6,10 @@ package server
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/planted"
@@ -64,6 +66,7 @@ func (s storedFirst) Delete(ctx context.Context, keys ...string) error {
 
 // AwaitStored implements api.AdminServer.
 func (s *Server) AwaitStored(ctx context.Context, req *api.Stored) (*api.Stored, error) {
+	arrived, arrivedMs := time.Now(), s.clock.Now().UnixMilli()
 	t, err := s.ready()
 	if err != nil {
 		return nil, err
@@ -80,6 +83,12 @@ func (s *Server) AwaitStored(ctx context.Context, req *api.Stored) (*api.Stored,
 	}
 	if err := t.log.Catalog(ctx, latest).CheckNotSkipped(version); err != nil {
 		return nil, api.AsError(err)
+	}
+	// A recovery is dated by another machine's clock. That is asked only if this server has started during the wait.
+	if waitedMs := int64(min(req.GetWaitedMs(), math.MaxInt64)); waitedMs > max(0, arrived.Sub(t.since).Milliseconds()) {
+		if err := t.log.Catalog(ctx, latest).CheckNoneUndoneSince(arrivedMs - waitedMs); err != nil {
+			return nil, api.AsError(err)
+		}
 	}
 	if err := s.awaitStored(ctx, latest, version); err != nil {
 		return nil, err

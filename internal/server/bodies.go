@@ -219,13 +219,13 @@ func (s *Server) SignUpload(ctx context.Context, req *api.SignUploadRequest) (*a
 	if err := s.maySign(); err != nil {
 		return nil, err
 	}
-	select {
-	case <-s.signable:
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
-	if s.full.Load() && !req.GetReadBack() {
-		return nil, errBucketFull
+	if !req.GetReadBack() {
+		if s.full.Load() {
+			return nil, errBucketFull
+		}
+		if err := s.awaitSigning(ctx); err != nil {
+			return nil, err
+		}
 	}
 	if _, err := commit.Lease(t.log.Catalog(ctx, state), req.GetWriteLease(), access.From(ctx).Name()); err != nil {
 		return nil, err

@@ -132,5 +132,5 @@ func steady() func() time.Time {
 }
 
 func (s *Server) readClock() *peer.ClockReading {
-	return &peer.ClockReading{Address: s.cfg.Address, UnixMs: s.clock.own().UnixMilli()}
+	return &peer.ClockReading{Address: s.cfg.Address, UnixMs: s.clock.own().UnixMilli(), LacksStore: s.lacksStore()}
 }

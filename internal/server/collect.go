@@ -25,7 +25,7 @@ func (s *Server) newCollector(t *core) *gc.Collector {
 	return gc.New(gc.Config{
 		Options: options, History: cmp.Or(s.cfg.History, DefaultHistory), Trash: cmp.Or(s.cfg.Trash, DefaultTrash),
 		Usual: usualRetention(), Log: t.log, Logger: s.cfg.Logger,
-		Latest: t.replica.Latest, OnDuty: s.collects, Full: s.full.Load,
+		Latest: t.replica.Latest, OnDuty: s.collects, LacksStore: s.lacksStore, Full: s.full.Load,
 		AskMounts: func(ctx context.Context, q *api.Question) error {
 			return t.ask(ctx, leases.Questions{leases.Everybody: q})
 		},
@@ -36,7 +36,7 @@ func (s *Server) newCollector(t *core) *gc.Collector {
 }
 
 // collects reports whether routine collections fall to this server. They go to the
-// first member in reach that is not the committer, which has enough to do.
+// first member in reach that can use the store and is not the committer, which has enough to do.
 func (s *Server) collects(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
@@ -47,10 +47,15 @@ func (s *Server) collects(ctx context.Context) bool {
 			others = append(others, m.Address)
 		}
 	}
-	if len(others) == 0 {
-		return status.Leader == s.cfg.Address
+	slices.Sort(others)
+	candidates := slices.Concat(others, []string{status.Leader})
+	hasStore := func(address string) bool {
+		if address == s.cfg.Address {
+			return !s.lacksStore()
+		}
+		return !s.tree.Load().peers.LacksStore(ctx, address)
 	}
-	return slices.Min(others) == s.cfg.Address
+	return candidates[max(0, slices.IndexFunc(candidates, hasStore))] == s.cfg.Address
 }
 
 // Collect implements api.AdminServer.
@@ -66,7 +71,7 @@ func (s *Server) Collect(req *api.CollectRequest, stream api.Admin_CollectServer
 			step, _ = c.GetStep(), stream.Send(c) // a broken stream ends its context, and so the collection
 		}
 	}
-	if _, err := t.collector.Collect(stream.Context(), request); err != nil {
+	if err := t.collector.CollectFor(stream.Context(), request); err != nil {
 		return api.AsError(err)
 	}
 	return nil

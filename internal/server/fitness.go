@@ -121,6 +121,8 @@ func (s *Server) storeSilence() time.Duration {
 	return 0
 }
 
+func (s *Server) lacksStore() bool { return s.fitness.Load().err != nil || s.storeSilence() > 0 }
+
 // checkOnce tries the store and, if that accepts this server, holds a vote on the time.
 func (s *Server) checkOnce(ctx context.Context, t *core, store objstore.Store, write bool) error {
 	if write {

@@ -13,6 +13,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"iter"
 	"slices"
 	"strings"
@@ -25,14 +26,17 @@ import (
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 )
 
-const (
-	// maxItemsSearched bounds each search of the trash, or of what has been restored from it.
-	maxItemsSearched = 100_000
-	// maxReturns is how often content may have come back to the tree between two saves of one writer.
-	maxReturns = 64
-)
+// maxReturns is how often content may have come back to the tree between two saves of one writer.
+const maxReturns = 64
 
-var errNoHome = api.Errorf(api.Code_NOT_FOUND, "", "nothing tells what became of the file")
+// maxItemsSearched bounds each search of the trash, or of what has been restored from it. Only tests change it.
+var maxItemsSearched = 100_000
+
+var (
+	errNoHome = api.Errorf(api.Code_NOT_FOUND, "", "nothing tells what became of the file")
+	// errSearchCut is errNoHome for a search that has reached a bound, so that there may yet be a home.
+	errSearchCut = fmt.Errorf("%w, as far as it was looked for", errNoHome)
+)
 
 // content is what a file has had since a birth. The Ref says where the file was, at some time since then.
 type content struct {
@@ -83,7 +87,7 @@ func (s homeSearch) find(c content) (home, error) {
 		}
 		c = h.content
 	}
-	return home{}, errNoHome
+	return home{}, errSearchCut
 }
 
 func (s homeSearch) step(c content) (home, error) {
@@ -247,13 +251,17 @@ func (s homeSearch) asItLeft(c content, successor *namespace.Entry) (home, error
 			}
 		}
 	}
-	if h, err := s.amongRestored(c, since); !errors.Is(err, errNoHome) {
-		return h, err
+	failure := error(errNoHome)
+	for _, search := range []func(content, uint64) (home, error){s.amongRestored, s.inTrash, s.anywhereInTrash} {
+		h, err := search(c, since)
+		if !errors.Is(err, errNoHome) {
+			return h, err
+		}
+		if errors.Is(err, errSearchCut) {
+			failure = err
+		}
 	}
-	if h, err := s.inTrash(c, since); !errors.Is(err, errNoHome) {
-		return h, err
-	}
-	return s.anywhereInTrash(c, since)
+	return home{}, failure
 }
 
 func (s homeSearch) inHistory(c content, from *api.FileAt) (home, error) {
@@ -322,24 +330,30 @@ func (s homeSearch) anywhereInTrash(c content, since uint64) (home, error) {
 			switch {
 			case isTransient(err):
 				return home{}, err
-			case left == 0:
-				return h, failure
+			case left < 0:
+				return home{}, errSearchCut
 			case err == nil && file.HasSavesOf(s.save, c.id(), c.born) && (h.file == nil || file.Changed > h.file.Changed):
 				found := &commit.FoundHome{TrashedIn: item.ID.Version, TrashedAt: file.Name}
 				h, failure = home{file: file.Entry, path: file.Name, found: found}, nil
+				if !item.Replaced { // No later state can follow a removal.
+					return h, nil
+				}
 			}
 		}
 	}
 	return h, failure
 }
 
-// itemsSince yields the first maxItemsSearched items from a version on.
+// itemsSince yields the items from a version on, or errSearchCut after maxItemsSearched of them.
 func (s homeSearch) itemsSince(version uint64) iter.Seq2[trash.Item, error] {
 	return func(yield func(trash.Item, error) bool) {
 		left := maxItemsSearched
 		for item, err := range s.trashReader(s.ctx).Scan(s.state.Trash, trash.Range{From: trash.ID{Version: version}, To: trash.Newest}) {
 			left--
-			if !yield(item, err) || left == 0 {
+			if left < 0 {
+				err = errSearchCut
+			}
+			if !yield(item, err) || left < 0 {
 				return
 			}
 		}
@@ -371,7 +385,7 @@ func (s homeSearch) amongRestored(c content, since uint64) (home, error) {
 			return home{}, err
 		}
 		if next.Value == nil {
-			break
+			return home{}, errNoHome
 		}
 		for _, path := range s.paths(c) {
 			restore, rest, err := rows.RestoreOf(catalog.Number(next.Key), path, c.born)
@@ -391,7 +405,7 @@ func (s homeSearch) amongRestored(c content, since uint64) (home, error) {
 		}
 		since = catalog.Number(next.Key) + 1
 	}
-	return home{}, errNoHome
+	return home{}, errSearchCut
 }
 
 // anywhereInRestored is anywhereInTrash for one item that has been restored.

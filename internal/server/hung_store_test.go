@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/frontend/health"
 	"github.com/coppicefs/coppice/internal/server"
@@ -78,4 +80,37 @@ func TestTheStatusTellsOfAStoreThatHangsWhileNobodyWrites(t *testing.T) {
 	})
 	store.hung.Store(false)
 	await("all is well again", health.Cluster.Whole)
+}
+
+func TestRoutineCollectionLeavesAMemberThatCannotReachTheStore(t *testing.T) {
+	t.Parallel()
+	var stores [3]hangingStore
+	c := servertest.Start(t, 3, servertest.RealTick, func(i int, cfg *server.NodeConfig) {
+		cfg.History, cfg.Trash, cfg.Commit.CheckpointEvery = 200*time.Millisecond, 200*time.Millisecond, 50*time.Millisecond
+		store, storeTime := &stores[i], cfg.StoreTime
+		store.Store, cfg.Store = cfg.Store, store
+		cfg.StoreTime = func(ctx context.Context) (time.Time, error) {
+			if err := store.wait(ctx); err != nil {
+				return time.Time{}, err
+			}
+			return storeTime(ctx)
+		}
+	})
+	committer := c.Committer()
+	onDuty := slices.Index(c.Addresses, slices.Min(slices.Delete(slices.Clone(c.Addresses), committer, committer+1)))
+	stores[onDuty].hung.Store(true)
+
+	writer := c.Client(committer)
+	noError(t)(writer.Put(t.Context(), "/lost", bytes.Repeat([]byte("ACGT"), api.MaxInline), client.PutOptions{}))
+	noError(t)(writer.Remove(t.Context(), "/lost", client.RemoveOptions{SkipTrash: true}))
+	for deadline := time.Now().Add(2 * time.Minute); ; time.Sleep(100 * time.Millisecond) {
+		usage, err := c.Store.Control.Usage(t.Context(), c.Store.Config.Prefix+"data/")
+		must(t, err)
+		if usage.Objects == 0 {
+			return
+		}
+		if time.Now().After(deadline) {
+			t.Fatal("nobody collects")
+		}
+	}
 }

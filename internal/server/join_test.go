@@ -148,3 +148,17 @@ func TestClientsLeaveTheCommitterOfALargeCluster(t *testing.T) {
 	cr.turn()
 	c.Await(c.Committer(), spared)
 }
+
+func TestASilentSessionIsToldOfANewServer(t *testing.T) {
+	c := servertest.Start(t, 1)
+	idle := dial(t, c.Addresses[0])
+	noError(t)(idle.stream.Recv())
+	added := c.AddFollower()
+	for {
+		frame, err := idle.stream.Recv()
+		must(t, err)
+		if slices.Contains(frame.GetHello().GetServers(), c.Addresses[added]) {
+			return
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"context"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -57,7 +58,15 @@ func TestAnUploadsURLCannotReplaceAChunkOnAStoreThatTakesUnsignedHeaders(t *test
 	t.Cleanup(front.Close)
 	s3 := fakestoretest.Open(t, objstore.S3Config{Endpoints: []string{front.URL}, Bucket: "bucket", AccessKey: "a", SecretKey: "s"})
 	cluster := servertest.Start(t, 1, func(_ int, cfg *server.NodeConfig) {
-		cfg.Signer, cfg.Probe = s3, s3.Probe
+		cfg.Signer, cfg.SigningKnown = s3, s3.SigningKnown()
+		failed := false
+		cfg.Probe = func(ctx context.Context) (objstore.Traits, error) {
+			if !failed { // No upload may be signed until a later probe has a verdict.
+				failed = true
+				return objstore.Traits{}, context.DeadlineExceeded
+			}
+			return s3.Probe(ctx)
+		}
 	})
 	config := cluster.Config("")
 	config.HTTPClient = &http.Client{Transport: twice{}}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/coppicefs/coppice/api"
@@ -41,10 +40,8 @@ func (r *probeResult) describe(store *api.StoreStatus) {
 	}
 }
 
-// probeStore keeps the result up to date. The first uploads wait a little for it, since it decides how they are signed.
+// probeStore keeps the result up to date.
 func (s *Server) probeStore(ctx context.Context) {
-	signable := sync.OnceFunc(func() { close(s.signable) })
-	defer signable()
 	size := 0
 	for s.cfg.Probe != nil && ctx.Err() == nil && s.awaitUpgrade(ctx) {
 		if f := s.fitness.Load(); f.err != nil { // A store that denies this server has been reported already.
@@ -54,10 +51,7 @@ func (s *Server) probeStore(ctx context.Context) {
 			}
 			continue
 		}
-		limit := time.AfterFunc(firstCheckTimeout, signable)
 		result, err := s.probe(ctx, size)
-		limit.Stop()
-		signable()
 		pause := probeEvery
 		switch {
 		case err != nil:
@@ -79,6 +73,25 @@ func (s *Server) probeStore(ctx context.Context) {
 		case <-ctx.Done():
 		}
 	}
+}
+
+// awaitSigning returns nil once a probe has found how an upload must be signed. If that takes long, the client is sent on.
+func (s *Server) awaitSigning(ctx context.Context) error {
+	if s.cfg.SigningKnown == nil {
+		return nil
+	}
+	select {
+	case <-s.cfg.SigningKnown:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(firstCheckTimeout):
+	}
+	if result := s.probed.Load(); result != nil && result.refusal != "" {
+		s.doubtStore()
+		return api.Errorf(api.Code_INTERNAL, "", "the store refuses %s", result.refusal)
+	}
+	return api.Errorf(api.Code_UNAVAILABLE, "", "this server is still finding out how the store checks uploads")
 }
 
 // doubtStore brings the next probe forward.

@@ -163,6 +163,9 @@ func (c *call) stat(req *api.Stat) {
 		if err != nil && api.CodeOf(err) != api.Code_CORRUPT { // A damaged catalog must not keep the tree from being read.
 			return err
 		}
+		if req.GetAt().GetTimeMs() != 0 {
+			stats.TimeMs = v.TimeMs
+		}
 		if req.GetDating() {
 			if err := v.tellDating(stats); err != nil {
 				return err

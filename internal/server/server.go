@@ -61,11 +61,12 @@ type Config struct {
 	StoreTime func(context.Context) (time.Time, error)
 	// MachineTimes is the function of that name, on a real machine. It may be nil.
 	MachineTimes func() (ran, stolen time.Duration)
-	// Probe, ProbeSize, HeadForeign and LastLeap are those of objstore.S3. They may be nil.
-	ProbeSize   func(context.Context, int) error
-	LastLeap    func() time.Time
-	Probe       func(context.Context) (objstore.Traits, error)
-	HeadForeign func(context.Context, *api.Reference) (objstore.Object, error)
+	// Probe, ProbeSize, SigningKnown, HeadForeign and LastLeap are those of objstore.S3. They may be nil.
+	SigningKnown <-chan struct{}
+	ProbeSize    func(context.Context, int) error
+	LastLeap     func() time.Time
+	Probe        func(context.Context) (objstore.Traits, error)
+	HeadForeign  func(context.Context, *api.Reference) (objstore.Object, error)
 	// Owns reports whether an object lies in Store, where the collector may delete it.
 	Owns func(bucket, key string) bool
 	// OpenSource opens any bucket of the store, for an import to list. It may be nil.
@@ -134,7 +135,6 @@ type Server struct {
 	voters     atomic.Uint64
 	probed     atomic.Pointer[probeResult] // It is nil until a probe has come to an end.
 	tokenGate  atomic.Pointer[access.Gate] // It is nil without keys.
-	signable   chan struct{}               // It is closed once the store has been probed, or has been slow about it.
 	latency    struct{ write, read metrics.Latency }
 
 	failedSaves     failedSaves
@@ -145,6 +145,7 @@ type Server struct {
 // core is the parts of a server that must know which tree it serves.
 type core struct {
 	id        block.Layout
+	since     time.Time // This server has had the tree, in one era, since then.
 	log       commitlog.Log
 	store     objstore.Store // It makes one attempt.
 	replica   *replica.Replica
@@ -182,7 +183,6 @@ func New(cfg Config) *Server {
 	s.crowd.Cores = usefulCores()
 	s.poller.Blocking, s.poller.Gap = s.pool.Blocking, s.pacer.pollGap
 	s.members.Store(&cfg.Peers)
-	s.signable = make(chan struct{})
 	s.uploadRefused = make(chan struct{}, 1)
 	s.handover = handover.New(cmp.Or(cfg.HandoverBytes, DefaultHandover), cfg.Keys, s.meter)
 	s.link.LastAnswer = s.lastAnswer
@@ -328,7 +328,7 @@ func (s *Server) stopped() error {
 }
 
 func (s *Server) assemble(ctx context.Context, root commitlog.Root, urgent, bulk objstore.Store) *core {
-	cfg, id, t := s.cfg, root.Tree, &core{id: root.Tree, location: root.Store}
+	cfg, id, t := s.cfg, root.Tree, &core{id: root.Tree, since: time.Now(), location: root.Store}
 	t.marker = stopmarker.NewWatcher(cfg.Store, id.StopMarker(root.Epoch.Era()))
 	if cfg.LastLeap != nil {
 		t.marker.LastLeap = cfg.LastLeap
@@ -354,6 +354,9 @@ func (s *Server) assemble(ctx context.Context, root commitlog.Root, urgent, bulk
 	})
 	t.replica = replica.New(t.log, t.marker.GuardReads(t.rollback.ForReads()), cfg.Logger)
 	t.replica.Now = s.clock.Now
+	if cfg.Commit.MaxTailBytes > 0 {
+		t.replica.LimitVersions(cfg.Commit.MaxTailBytes)
+	}
 	t.replica.IndexRequestGap, t.replica.LeastIndexGap = s.serverList.Gap, s.pacer.gatherFor
 	t.committer = commit.New(commit.Config{
 		Options: cfg.Commit, Log: t.log, Register: t.rollback.ForWrites(), Replica: t.replica, Resign: s.resign, Logger: cfg.Logger,

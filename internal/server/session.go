@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/framing"
+	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/base/sockets"
 	"github.com/coppicefs/coppice/internal/base/tasks"
 	"github.com/coppicefs/coppice/internal/engine/access"
@@ -24,6 +26,8 @@ const (
 	requestsPerTurn = 32
 	// frameBytes is the size at which a frame of answers is full.
 	frameBytes = 1 << 20
+	// tellWithin spreads the news of a change of the servers, which may come during a failover.
+	tellWithin = time.Second
 )
 
 // session is one stream from one connection, on behalf of any number of clients.
@@ -95,16 +99,31 @@ func (s *Server) Session(stream api.Tree_SessionServer) error {
 	defer s.users.leave(se.pass.Name())
 	defer se.memory.Close()
 	defer s.pacer.watch(&se.open)()
+	changed := s.serverList.Changes()
 	se.start()
 	defer context.AfterFunc(s.draining, se.sendHello)()
 
-	<-ctx.Done()
+	se.tellOfServers(changed)
 	se.sending.Lock()
 	defer se.sending.Unlock()
 	if err := context.Cause(ctx); !errors.Is(err, io.EOF) {
 		return err
 	}
 	return nil
+}
+
+// tellOfServers has a frame sent soon after each change of the servers, until the session ends. An idle client gets no other.
+func (se *session) tellOfServers(changed <-chan struct{}) {
+	for {
+		select {
+		case <-changed:
+		case <-se.ctx.Done():
+			return
+		}
+		retry.Sleep(se.ctx, rand.N(tellWithin))
+		changed = se.server.serverList.Changes()
+		se.queue(nil)
+	}
 }
 
 func (se *session) start() {

@@ -19,6 +19,7 @@ import (
 	"github.com/coppicefs/coppice/internal/engine/access"
 	"github.com/coppicefs/coppice/internal/engine/commit"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
+	"github.com/coppicefs/coppice/internal/engine/replica"
 )
 
 const (
@@ -104,7 +105,7 @@ func (c *call) prepareStart(ctx context.Context, who string, op *api.Op) (*commi
 		return nil, unprepared(err)
 	}
 	if err != nil {
-		return c.prepareVersion(ctx, who, op.GetPatch().GetSave().GetStart())
+		return c.prepareHomeless(ctx, who, latest, op, errors.Is(err, errSearchCut))
 	}
 	unsent, err := c.shareOf(h, op)
 	if errors.Is(err, api.Code_BUSY) {
@@ -133,6 +134,36 @@ func (c *call) prepareStart(ctx context.Context, who string, op *api.Op) (*commi
 	}
 	op.Base, op.Op = h.Ref, &api.Op_Patch{Patch: unsent}
 	return external, nil
+}
+
+// prepareHomeless is prepareStart for a save whose home has not been found, or not for sure if the search was cut short.
+func (c *call) prepareHomeless(
+	ctx context.Context, who string, latest *commitlog.State, op *api.Op, cut bool,
+) (*commit.ExternalSubtree, *api.Error) {
+	patch := op.GetPatch()
+	save := patch.GetSave()
+	// Nobody would hear that a late save has gone to the trash, and its file may be in the tree.
+	if save.GetLate() && op.GetBase() != nil && len(patch.GetEdits()) > len(save.GetSent().GetEdits()) {
+		searching, cancel := context.WithTimeout(ctx, readTimeout)
+		defer cancel()
+		locate := func(ref *api.Ref) error {
+			_, err := c.session.tree.replica.Locate(searching, &latest.Version, ref)
+			return err
+		}
+		err := locate(op.GetBase())
+		if errors.Is(err, api.Code_STALE) { // That base has been brought up to date, whether it was followed or not.
+			err = locate(&api.Ref{Id: op.GetBase().GetId(), Path: save.GetStart().GetPath(), Version: save.GetStart().GetVersion()})
+		}
+		if isTransient(err) {
+			return nil, unprepared(err)
+		}
+		if errors.Is(err, replica.ErrUntraced) {
+			const text = "it was moved or removed before the history starts: give the path that it has now"
+			return &commit.ExternalSubtree{Refusal: api.Errorf(api.Code_CONFLICT, op.GetBase().GetPath(), text)}, nil
+		}
+	}
+	save.Partial = save.GetPartial() || (cut && !patch.Empties()) // The home may have what others have saved since.
+	return c.prepareVersion(ctx, who, save.GetStart())
 }
 
 func unprepared(err error) *api.Error {

@@ -3,12 +3,14 @@ package server
 import (
 	"cmp"
 	"context"
+	"regexp"
 	"strings"
 	"sync"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/core/trash"
 	"github.com/coppicefs/coppice/internal/engine/access"
 	"github.com/coppicefs/coppice/internal/engine/leases"
@@ -35,6 +37,9 @@ func (s *Server) ListTrash(req *api.ListTrashRequest, stream api.Tree_ListTrashS
 		return err
 	}
 	ctx := stream.Context()
+	if req.GetOnlyExpiry() {
+		return t.sendExpiry(ctx, stream)
+	}
 	state, err := t.replica.Latest(ctx)
 	if err == nil && want.To == trash.Newest { // The finish of a removed file adds an item, after its close has returned.
 		state, err = t.askHolders(ctx, state, (*leases.Search).Everybody)
@@ -60,13 +65,14 @@ func (s *Server) ListTrash(req *api.ListTrashRequest, stream api.Tree_ListTrashS
 		if err != nil {
 			return err
 		}
-		if (api.Within(item.Path, dir) || req.GetHolders() && api.Within(dir, item.Path)) && item.TimeMs >= req.GetSinceMs() {
+		listed := api.Within(item.Path, dir) || req.GetDisplaced() && wasDisplacedFrom(item.Path, dir)
+		if (listed || req.GetHolders() && api.Within(dir, item.Path)) && item.TimeMs >= req.GetSinceMs() {
 			item, err = recaller.knownItem(item)
 			if err != nil {
 				return api.Errorf(api.CodeOf(err), "", "item %s of the trash: %s", item.ID, api.AsError(err).GetDetail())
 			}
 		}
-		if api.Within(item.Path, dir) && item.TimeMs >= req.GetSinceMs() {
+		if listed && item.TimeMs >= req.GetSinceMs() {
 			if err := send(describeTrashed(item)); err != nil {
 				return err
 			}
@@ -84,6 +90,35 @@ func (s *Server) ListTrash(req *api.ListTrashRequest, stream api.Tree_ListTrashS
 		}
 	}
 	return nil
+}
+
+// displacedSuffix is what the committer adds to the path of an item, if another file has taken that.
+var displacedSuffix = regexp.MustCompile(`^(\.~\d+~)+$`)
+
+func wasDisplacedFrom(itemPath, path string) bool {
+	suffix, found := strings.CutPrefix(itemPath, path)
+	return found && displacedSuffix.MatchString(suffix)
+}
+
+// sendExpiry tells the time after which no item has expired. The floor alone would not do: it has the time of the oldest
+// item that is left, which on a quiet tree may have been removed a moment ago.
+func (t *core) sendExpiry(ctx context.Context, stream api.Tree_ListTrashServer) error {
+	state, err := t.replica.Latest(ctx)
+	if err != nil || state.Trash.Floor.Earlier.Items == 0 {
+		return err
+	}
+	rows := t.log.Catalog(ctx, state)
+	kept, err := rows.Retention()
+	if err != nil {
+		return err
+	}
+	noted, err := catalog.Settings.Get(rows, catalog.TrashExpiredKey)
+	if err != nil {
+		return err
+	}
+	// Earlier releases did not note their expiries. But only the note is right if the trash has been lengthened since.
+	due := max(int64(noted.Value.GetValue()), state.TimeMs-cmp.Or(kept.TrashMs, usualRetention().TrashMs))
+	return stream.Send(&api.TrashItem{ExpiredMs: min(due, state.Trash.Floor.TimeMs)})
 }
 
 // sendIfHolder sends an item from above a path if it took that path with it. A token that may not read the path must

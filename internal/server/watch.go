@@ -9,6 +9,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/retry"
+	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/engine/access"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
@@ -24,7 +25,7 @@ const (
 	watchPulse = time.Second
 
 	// An event takes about eventBytes of memory. Up to fewEvents of one commit are made without a charge.
-	eventBytes, fewEvents = 160, 256
+	eventBytes, fewEvents = 192, 256
 )
 
 // Watch implements api.TreeServer.
@@ -137,7 +138,12 @@ func (t *core) nextOrPulse(ctx context.Context, feed *replica.Feed, at uint64) (
 
 // eventsOf charges for many events before it makes them, since each of thousands of watchers makes its own. It returns that charge.
 func eventsOf(c *commitlog.Commit, watched string, memory replica.Budget) (events []*api.Event, charged int64, err error) {
-	for change, path := range concerning(c, watched) {
+	restored, err := restoredItems(c)
+	if err != nil {
+		return nil, 0, err
+	}
+	for index, path := range concerning(c, watched) {
+		change := &c.Changes[index]
 		if len(events) == fewEvents {
 			var count int64
 			for range concerning(c, watched) {
@@ -150,7 +156,10 @@ func eventsOf(c *commitlog.Commit, watched string, memory replica.Budget) (event
 		}
 		e := &api.Event{
 			Version: c.Number, TimeMs: c.TimeMs, Who: change.Who, Origin: change.Origin,
-			Type: change.Type, Path: path, From: change.From,
+			Type: change.Type, Path: path, From: change.From, Index: uint32(index),
+		}
+		if path == change.Path { // The other paths are those of parents that it has made.
+			e.Trashed, e.Restored = change.Trash && change.Before.Files > 0, restored[index]
 		}
 		if change.Type == namespace.Put {
 			e.Kind = change.Entry.Kind()
@@ -166,9 +175,40 @@ func eventsOf(c *commitlog.Commit, watched string, memory replica.Budget) (event
 	return events, charged, nil
 }
 
-// concerning yields the change and the path of each event that a commit has for a watcher.
-func concerning(c *commitlog.Commit, watched string) iter.Seq2[*namespace.Change, string] {
-	return func(yield func(*namespace.Change, string) bool) {
+// restoredItems returns the ids of the items that a commit takes from the trash to the tree, by the indexes of their changes.
+func restoredItems(c *commitlog.Commit) (map[int]string, error) {
+	if len(c.Untrashed) == 0 {
+		return nil, nil
+	}
+	taken := map[string]bool{}
+	for _, removal := range c.Untrashed {
+		taken[removal.ID.String()] = true
+	}
+	copies, err := c.Copies()
+	if err != nil {
+		return nil, err
+	}
+	ids := map[int]string{}
+	for _, made := range copies {
+		if id := made.Value.GetTrashId(); taken[id] && c.Changes[made.Index].Type == namespace.Put {
+			ids[made.Index] = id
+		}
+	}
+	for _, change := range c.Rows { // A tiny file is not among the copies.
+		row, err := catalog.Restores.SetBy(change)
+		if err != nil {
+			return nil, err
+		}
+		if id := row.Value.GetTrashId(); id != "" {
+			ids[int(row.Value.GetChangeIndex())] = id
+		}
+	}
+	return ids, nil
+}
+
+// concerning yields the index of the change and the path of each event that a commit has for a watcher.
+func concerning(c *commitlog.Commit, watched string) iter.Seq2[int, string] {
+	return func(yield func(int, string) bool) {
 		for i := range c.Changes {
 			change := &c.Changes[i]
 			if change.Type == namespace.ToTrash {
@@ -179,7 +219,7 @@ func concerning(c *commitlog.Commit, watched string) iter.Seq2[*namespace.Change
 				return api.Within(path, watched) || change.Type != namespace.Update && change.Type != namespace.Patch && api.Within(watched, path)
 			}
 			for _, path := range change.Paths() {
-				if (concerns(path) || change.Type == namespace.Move && concerns(change.From)) && !yield(change, path) {
+				if (concerns(path) || change.Type == namespace.Move && concerns(change.From)) && !yield(i, path) {
 					return
 				}
 			}

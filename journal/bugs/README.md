@@ -7,6 +7,23 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Lost data**
 
+- [The lock of a range emptied the other ranks' parts](a-range-lock-emptied-the-other-ranks-parts.md)
+- [A marker excused a run that had been swapped in](a-marker-excused-a-swapped-run.md)
+- [A loop took a move into a directory that its job had made](a-loop-took-a-move-into-a-directory-that-it-had-made.md)
+- [`rm -rf runs/41 runs/42` took a whole run that arrived as the second](rm-of-two-runs-took-the-second-as-it-arrived.md)
+- [One mount had two copies of an open file](one-mount-had-two-copies-of-an-open-file.md)
+- [On a mount in a container, anybody's read lifted a delete's guard](an-unnamed-read-lifted-an-unnamed-deletes-guard.md)
+- [A file that was being written got a second inode](a-written-file-got-a-second-inode.md)
+- [A truncated log went on in the trash, and each `fsync` succeeded](a-truncated-log-went-on-in-the-trash.md)
+- [A second listing ended a delete's guard](a-second-listing-ended-a-deletes-guard.md)
+- [A rename above a delete ended its guard, or refused an old file](a-rename-above-a-delete-ended-its-guard.md)
+- [A removed output was not saved by the timer](a-removed-output-was-not-saved-by-the-timer.md)
+- [A refused asynchronous write cut off another machine's part](a-refused-asynchronous-write-cut-anothers-part.md)
+- [A move by copying took what came behind its copy](a-move-by-copying-took-what-came-behind-its-copy.md)
+- [A mapping's stores were not saved by the timer](a-mappings-stores-waited-for-linux.md)
+- [A lost lock did not stop another user's write](a-lost-lock-did-not-stop-another-users-write.md)
+- [A loop over `runs/*/temp` took a file that came from beside one](a-loop-took-a-move-from-beside-its-directory.md)
+- [A long walk ended its own delete's guard](a-long-walk-ended-its-own-deletes-guard.md)
 - [A delete took a move, where Linux named neither process](an-unnamed-delete-took-an-unnamed-move.md)
 - [A lock's holder took a replaced file for linked](locker-takes-a-replaced-file-for-linked.md)
 - [A kept save of format 3 could not be sent](format-3-kept-save-cannot-be-resaved.md)
@@ -64,6 +81,18 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Wrong answers**
 
+- [An item passed for whole though it began as an unfinished copy](an-item-forgot-its-writers-own-copy.md)
+- [Set-id bits outlasted `copy_file_range` and `fallocate`](set-id-bits-outlasted-a-copy-range.md)
+- [One name at a mount's root read as empty](one-name-at-the-root-read-as-empty.md)
+- [Jobs that emptied a file and then locked it were mixed](jobs-that-emptied-and-then-locked-were-mixed.md)
+- [Another machine's `touch` unmounted a bind on a file](anothers-touch-unmounted-a-bound-file.md)
+- [An asynchronous reader never saw appends](an-asynchronous-reader-never-saw-appends.md)
+- [A take-over sent a lock's waiters to the back of the queue](a-take-over-sent-waiters-to-the-back.md)
+- [A running program was overwritten after a `chmod` elsewhere](a-running-program-was-overwritten-after-a-chmod.md)
+- [An input that was opened again gave old bytes](a-reopened-input-gave-old-bytes.md)
+- [A full spool hid a failed save, and stalled a take-over](a-full-spool-hid-a-failed-save.md)
+- [A file without another rank's part passed for whole](a-file-without-a-ranks-part-passed-for-whole.md)
+- [A directory above a token's path had the wrong owner, and shut users out](a-directory-above-a-tokens-path-had-the-wrong-owner.md)
 - [Writes after a link and an unlink go to the trash](writes-after-a-link-and-an-unlink-go-to-the-trash.md)
 - [A header over reserved zeros dropped a rank](a-header-over-reserved-zeros-drops-a-rank.md)
 - [A rank won the file back from a closed one, and nobody was told](a-rank-wins-back-from-a-closed-one.md)
@@ -252,6 +281,13 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Waits, refusals and cost**
 
+- [A job that had closed its file counted as a locker's rival](a-closed-job-counted-as-a-lockers-rival.md)
+- [Snakemake could not remove a temporary output](snakemake-could-not-remove-a-temporary-output.md)
+- [Lockers and emptyings on two mounts waited for each other](lockers-and-emptyings-waited-for-each-other.md)
+- [Linux's one retry of an open was spent twice](linuxs-one-retry-was-spent-twice.md)
+- [Four seeds of the twins failed](four-seeds-of-the-twins-failed.md)
+- [An idle working directory was lost under a short history](an-idle-working-directory-was-lost.md)
+- [A reader's lock left a removed file unfinished](a-readers-lock-left-a-removed-file-unfinished.md)
 - [A kept edit was refused after a move](kept-edit-is-refused-after-a-move.md)
 - [A waiting truncation blocked deletes in a full bucket](a-waiting-truncation-blocks-deletes-in-a-full-bucket.md)
 - [The rename of a busy log blocked deletes in a full bucket](a-busy-logs-rename-blocks-deletes-in-a-full-bucket.md)
@@ -342,6 +378,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Lost data**
 
+- [A slow delete outlasted the minute at another endpoint](a-slow-delete-outlasted-the-minute-at-another-endpoint.md)
+- [A second endpoint did not see that a delete had begun](a-second-endpoint-did-not-see-a-delete.md)
 - [A gateway's page acknowledged a server's PUT](a-gateways-page-acknowledged-a-commit.md)
 - [A restart of the endpoint ended a delete's guard](an-endpoints-restart-ends-a-deletes-guard.md)
 - [A batch delete took an empty ETag for no condition](s3-batch-delete-passed-over-an-empty-etag.md)
@@ -361,6 +399,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Wrong answers**
 
+- [s3cmd stored the stand-in for a sum](s3cmd-stored-the-stand-in-for-a-sum.md)
 - [A batch delete passed over the elements that it did not know](s3-batch-delete-passed-over-an-element.md)
 - [S3 compared a list of ETags as one tag](s3-compared-a-list-of-tags-as-one.md)
 - [A completion passed over a part, and a change of tags over a tag](s3-complete-passed-over-a-part.md)
@@ -393,6 +432,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Waits, refusals and cost**
 
+- [A key could not take the name of a directory that had been emptied](a-key-could-not-take-an-emptied-directorys-name.md)
 - [A write without the right ended as unknown if it had been sent twice](a-repeated-write-was-unknown-and-not-denied.md)
 - [Reads of missing objects held up all other reads](missing-objects-held-up-reads.md)
 - [Current S3 clients failed at random over HTTPS](s3-connection-out-of-step-after-a-chunked-put.md)
@@ -415,6 +455,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Lost data**
 
+- [A second restore deleted the commits of a live tree](a-second-restore-deleted-a-live-trees-commits.md)
+- [A follower kept no hourly or daily backups of a damaged tree](a-follower-kept-no-hourly-backups-of-a-damaged-tree.md)
 - [A rehearsed restore pushed out the backups of the real one](trial-restore-pushes-out-the-real-backups.md)
 - [`backup get` stopped at a lost block of a directory](backup-get-stops-at-a-lost-block.md)
 - [One rotted bit in a manifest voided its backup](one-rotted-manifest-voids-a-backup.md)
@@ -439,6 +481,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Wrong answers**
 
+- [`backup get` took hidden objects for lost](backup-get-took-hidden-objects-for-lost.md)
 - [A follower pruned the backup that was being restored](follower-prunes-the-backup-that-is-being-restored.md)
 - [A restore that might not write among the backups took a prune for damage](a-reader-that-may-not-write-takes-a-prune-for-damage.md)
 - [Backups at PLACE/backups spoilt those at PLACE](a-place-within-a-place-spoils-its-listing.md)
@@ -459,6 +502,9 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Waits, refusals and cost**
 
+- [A restore could not be run again beside a follower](a-restore-could-not-be-rerun-beside-a-follower.md)
+- [A follower never pruned a place that was full](a-follower-never-pruned-a-full-place.md)
+- [A large undelete left `backup --follow` behind](an-undelete-left-the-follower-behind.md)
 - [A follower that started beside a sick server exited](a-follower-that-starts-beside-a-sick-server-exits.md)
 - [A new binary's backup of an old tree shut the old release out of its backups](new-backup-of-an-old-tree-shuts-out-the-old-release.md)
 - [A follower's prune stopped every long single backup](followers-prune-stops-every-long-backup.md)
@@ -482,6 +528,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Lost data**
 
+- [Expiry took a paused upload in a project of over 10,000 entries](expiry-took-an-upload-beyond-its-search.md)
 - [`gc --dry-run --history` really shortened the history](a-dry-run-shortened-history.md)
 - [A listing that started too early cost live chunks](a-listing-that-started-too-early-cost-live-chunks.md)
 - [A rebuilt root lost the trash](a-rebuilt-root-lost-the-trash.md)
@@ -502,12 +549,19 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Wrong answers**
 
+- [An audit passed over the rows of an earlier release](an-audit-passed-over-an-earlier-releases-rows.md)
+- [An item that was older than the history was not erased](an-old-item-was-not-erased.md)
+- [An audit exited with 0 while discarded bytes stayed](an-audit-passed-over-unerased-bytes.md)
+- [An erased tiny file stayed in the catalog's packs](a-tiny-file-stayed-in-the-catalog.md)
 - [`gc --history` printed a retention of zero](gc-prints-a-retention-of-zero.md)
 - [Expiry took a locked file, and the files of a running task](expiry-took-a-locked-file.md)
 - [`gc --pause` and `gc --resume` said that they had not happened, and then did](a-switch-that-timed-out-happened.md)
 
 **Waits, refusals and cost**
 
+- [The container image had no /tmp](the-image-had-no-tmp.md)
+- [`gc` exited with 5 for a race of its own](gc-failed-for-a-race-of-its-own.md)
+- [Nothing was collected while one member could not reach the store](collection-falls-to-a-member-without-the-store.md)
 - [A full place of backups stopped collection](full-backup-place-stops-collection.md)
 - [A collection took a sound pack for corrupt](a-collection-took-a-sound-pack-for-corrupt.md)
 - [A damaged pack in memory failed every trace](a-damaged-pack-in-memory-failed-every-trace.md)
@@ -569,6 +623,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Waits, refusals and cost**
 
+- [`recover --dry-run` failed beside a cluster in use](a-dry-recovery-failed-beside-a-live-cluster.md)
+- [`fsck` gave up during an election](fsck-gave-up-during-an-election.md)
 - [One lost directory stopped all writes](one-lost-directory-stops-all-writes.md)
 - [`discard` hung in a full bucket](discard-hangs-in-a-full-bucket.md)
 - [Under `replicated`, `relocate` was refused for good](relocate-is-refused-for-good-under-replicated.md)
@@ -598,6 +654,13 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Lost data**
 
+- [Many writes to a removed file dropped another writer's part](many-writes-to-a-removed-file-dropped-anothers-part.md)
+- [fsspec's `rsync` deleted a run that was swapped in](fsspec-rsync-deleted-a-run-that-was-swapped-in.md)
+- [An SDK lock was held twice after an undelete](an-sdk-lock-was-held-twice-after-an-undelete.md)
+- [An fsspec transaction dropped another thread's file in silence](an-fsspec-transaction-dropped-another-threads-file.md)
+- [A pin lapsed between two readers of one version](a-pin-lapsed-between-two-readers.md)
+- [A change of token ended pins for good](a-new-token-took-no-pins.md)
+- [A late save of a moved file went to the trash](a-late-save-of-a-moved-file-went-to-the-trash.md)
 - [`resave` added a Writer's appends to another's output](resave-added-a-writers-appends-to-anothers-output.md)
 - [A late renewal cut a write lease from seven days to two minutes](a-late-renewal-shortened-a-write-lease.md)
 - [A save that was held up landed on top of a resave](a-held-up-save-landed-on-a-resave.md)
@@ -622,6 +685,19 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Wrong answers**
 
+- [Python's `undelete` was silent about what others had removed](python-was-silent-about-other-removers.md)
+- [`log` stopped in silence after 32 moves](log-stopped-after-32-moves.md)
+- [An undelete brought back a failed task's stage](an-undelete-brought-back-a-tasks-stage.md)
+- [The item of an overtaken append left out another's appends](an-overtaken-append-left-out-anothers.md)
+- [An old kept save was added to another's output](an-old-kept-save-was-added-to-anothers-output.md)
+- [One fsspec call mixed two versions of one name](an-fsspec-call-mixed-two-versions-of-one-name.md)
+- [A restore to a version left out what had been undeleted before](a-restore-to-a-version-left-out-what-was-undeleted.md)
+- [A restore to a version gave a file another's name](a-restore-to-a-version-gave-a-file-anothers-name.md)
+- [A restore brought back what had not expired, in silence](a-restore-brought-back-what-had-not-expired.md)
+- [A released name read as missing chunks](a-released-name-read-as-missing-chunks.md)
+- [A Python block that raised saved its appends](a-python-block-that-raised-saved-its-appends.md)
+- [A home beyond the search was taken for none](a-home-beyond-the-search-was-taken-for-none.md)
+- [A forgotten write passed for stored](a-forgotten-write-passed-for-stored.md)
 - [The second read of a rotted import succeeded](second-read-of-a-rotted-import-succeeds.md)
 - [find went by the mtime beyond the history](find-goes-by-mtime-beyond-the-history.md)
 - [A repeated `trash restore` left a part in silence](a-repeated-trash-restore-leaves-a-part-in-silence.md)
@@ -768,6 +844,19 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Waits, refusals and cost**
 
+- [fsspec refused to remove what its own process had moved](fsspec-refused-to-remove-what-its-process-had-moved.md)
+- [Many locks kept a run from being removed](many-locks-kept-a-run-from-being-removed.md)
+- [A waiter for a removed lock file lost its other locks](a-waiter-for-a-removed-lock-file-lost-its-other-locks.md)
+- [The unsaved bytes of many files passed the bound on memory](unsaved-bytes-of-many-files-passed-the-bound.md)
+- [The disk cache dropped a chunk with room free](the-disk-cache-dropped-a-chunk-with-room-free.md)
+- [Open inputs used up a token's leases](open-inputs-used-up-the-leases.md)
+- [Many files being written wedged a mount](many-files-being-written-wedged-a-mount.md)
+- [Many appenders were refused as expired](many-appenders-were-refused-as-expired.md)
+- [An idle client's write was "unknown" after any failover](idle-clients-write-is-unknown-after-a-failover.md)
+- [Idle clients and S3 endpoints never found new members](idle-client-never-hears-of-new-members.md)
+- [A transaction of 3,400 files was refused](a-transaction-of-3400-files-was-refused.md)
+- [A resumed undelete read the trash for each directory](a-resumed-undelete-read-the-trash-for-each-directory.md)
+- [A deleted cache directory failed large writes](a-deleted-cache-directory-failed-writes.md)
 - [One dead HTTP/2 connection hung every transfer of a mount](one-dead-http2-connection-hangs-a-mount.md)
 - [A forced put lost its sender's own mark](a-forced-put-lost-its-own-mark.md)
 - [A pin or write lease stopped being renewed after one refusal](a-pin-stopped-being-renewed.md)
@@ -789,6 +878,11 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Lost data**
 
+- [`sync` replaced or deleted files that it had not seen](sync-took-files-that-it-had-not-seen.md)
+- [`sync` skipped a mapped edit of a fetched file on tmpfs](sync-skipped-a-mapped-edit-on-tmpfs.md)
+- [A task lost what it wrote after a move by copying](a-task-loses-output-after-a-move-by-copying.md)
+- [A task beside a dead mount wrote around its commit](a-task-beside-a-dead-mount-writes-around-its-commit.md)
+- [A fetch replaced a local file that came meanwhile](a-fetch-replaced-a-local-file-that-came-meanwhile.md)
 - [A follower's flags still emptied the trash of a tree from an older binary](a-servers-flags-empty-an-upgraded-trees-trash.md)
 - [One server's flags emptied the trash](a-servers-flags-empty-the-trash.md)
 - [A power cut after `get` could leave an empty file in place of a whole one](get-did-not-sync.md)
@@ -816,6 +910,24 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Wrong answers**
 
+- [`find --newer` missed an edit in a delayed commit](find-newer-missed-an-edit-in-a-delayed-commit.md)
+- [The steps of erasure missed a displaced writer's output](erasure-missed-a-displaced-writers-output.md)
+- [A wide task published a killed job's part as whole](wide-task-publishes-a-killed-jobs-part-as-whole.md)
+- [Walks met a part of a task that was not published](walks-met-a-part-of-an-unpublished-task.md)
+- [The console took a row of the trash for the whole removal](the-console-took-a-row-for-a-removal.md)
+- [A task in a PID namespace published a part, with exit 0](task-in-a-pid-namespace-publishes-a-part.md)
+- [A container hid its open files from the task](task-in-a-container-hides-its-open-files.md)
+- [After a restore, `status` blamed checkpoints for the backup's age](status-blames-checkpoints-after-a-restore.md)
+- [Kept work showed moved inputs as zeros](kept-work-shows-moved-inputs-as-zeros.md)
+- [`find --newer` missed the files of a delayed commit](find-newer-missed-a-delayed-commit.md)
+- [`ack --wait` waited through a recovery, and vouched for a write that it had lost](ack-wait-vouches-for-a-lost-write.md)
+- [A task read a part through a mount beyond its token](a-task-reads-a-part-through-a-mount-beyond-its-token.md)
+- [A task was published though its token had failed a read](a-task-is-published-though-its-token-failed-a-read.md)
+- [A task beside a silent mount missed its inputs](a-task-beside-a-silent-mount-misses-its-inputs.md)
+- [`find` dropped a repeated condition](a-repeated-flag-dropped-its-first-value.md)
+- [`member remove` said that the removed server waits to be added](a-removed-member-waits-to-be-added.md)
+- [A killed producer left its pipeline's output whole](a-killed-producer-leaves-its-pipelines-output-whole.md)
+- [A job that handled its time limit left a part whole](a-job-that-handles-its-time-limit-leaves-a-part-whole.md)
 - [`find --newer` missed the files of a long import](find-newer-misses-files-of-a-long-import.md)
 - [A task made a dead writer's part pass for a whole file](a-task-finished-a-part.md)
 - [A task that began just after a close had a false conflict](a-task-began-before-a-finish.md)
@@ -869,6 +981,11 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Access**
 
+- [A user's task opened an edited file to its directory's group](users-task-opens-an-edited-file-to-the-directorys-group.md)
+- [`sync` opened files of the caller's own group to the project](sync-opens-files-of-the-callers-own-group-to-the-project.md)
+- [A fetch dropped the sticky and setgid bits](get-drops-sticky-and-setgid.md)
+- [A sync back from `mktemp -d` shut the project](a-sync-back-from-mktemp-shuts-the-project.md)
+- [A restore or a clone opened a group's run to the project](a-restore-or-clone-opens-a-groups-run-to-the-project.md)
 - [An edit that was synced back made a 0644 file private](sync-back-makes-a-world-readable-file-private.md)
 - [`sync` made an edited file private, or the caller's](an-edit-that-is-synced-back-keeps-its-owners.md)
 - [`sync` opened a private file that was moved over a fetched one](sync-opens-a-private-file-moved-over-a-fetched-one.md)
@@ -955,6 +1072,16 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Waits, refusals and cost**
 
+- [`sync --delete` took an upload with its directory](sync-took-an-upload-with-its-directory.md)
+- [Overlapping syncs of one source all failed](overlapping-syncs-of-one-source-all-failed.md)
+- [A task failed on a late mount that had said it was ready](a-task-failed-on-a-late-mount-that-was-ready.md)
+- [The console compared only a token's first directory with a name](the-console-compared-only-a-tokens-first-directory.md)
+- [Tasks that only queried a database conflicted](tasks-that-only-query-a-database-conflict.md)
+- [`sync` took a running S3 upload for files](sync-took-an-s3-upload-for-files.md)
+- [`@now` was refused by some flags, and could be a name](now-was-refused-and-could-be-a-name.md)
+- [An instrument's `sync` stopped at a file that had grown](an-instruments-sync-stopped-at-a-file-that-grew.md)
+- [A task cut off git's maintenance](a-task-cuts-off-gits-maintenance.md)
+- [`put` of a command that printed nothing emptied a file](a-silent-command-emptied-a-file.md)
 - [A rolling restart failed `fsck` and `gc`](a-rolling-restart-fails-fsck-and-gc.md)
 - [A stall of the servers failed `fsck` and `gc`](a-stall-fails-fsck-and-gc.md)
 - [`fsck` hung before an upgrade under `replicated`](fsck-hangs-before-upgrade-under-replicated.md)
@@ -977,6 +1104,11 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Lost data**
 
+- [A holder that had gone back to the last release let an old disk vote](a-holder-that-went-back-let-an-old-disk-vote.md)
+- [Old disks went unnoticed behind eight empty epochs](old-disks-pass-beyond-eight-empty-epochs.md)
+- [A transaction's name of an old version kept nothing, and one that released its source never ended](a-transactions-names-were-resolved-before-it.md)
+- [A slow probe of the store left uploads' URLs able to replace committed chunks](a-slow-probe-left-uploads-replaceable.md)
+- [A directory's name was acknowledged and kept nothing](a-directorys-name-kept-nothing.md)
 - [Two old disks lost writes in silence](two-old-disks-lose-writes.md)
 - [Old disks that lacked one batch served an older tree](old-disks-that-lack-one-batch-serve-an-older-tree.md)
 - [A slow read or a full bucket dropped the last batch](a-fault-of-the-store-drops-the-last-batch.md)
@@ -1005,6 +1137,9 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Wrong answers**
 
+- [Old disks served old bytes while the store was down](old-disks-serve-old-bytes-while-the-store-is-down.md)
+- [An erased file stayed on every member's disk](erased-file-stays-on-the-members-disks.md)
+- [A quota kept a damaged directory from being mended, and a restore cleared one](a-quota-kept-a-damaged-directory-from-being-mended.md)
 - [A past time showed a later write](a-past-time-shows-a-later-write.md)
 - [An import used versions that it might not read](import-uses-versions-that-it-may-not-read.md)
 - [Files that had just been imported looked years old to `find`](imported-files-look-years-old-to-find.md)
@@ -1035,6 +1170,14 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Waits, refusals and cost**
 
+- [A holder with a slow disk never gave a final record back](a-slow-holder-never-gave-a-record-back.md)
+- [Two sound members of three served nothing until an operator came](two-sound-members-serve-nothing.md)
+- [Replaced keys of the store failed reads for a minute](replaced-keys-fail-reads-for-a-minute.md)
+- [Reads of old versions doubled a server's memory](old-versions-doubled-a-servers-memory.md)
+- [Failovers 5 s apart kept a dead mount's lock](failovers-five-seconds-apart-keep-a-dead-mounts-lock.md)
+- [An outage of over ten minutes made writes "unknown"](an-outage-ages-the-reply-cache.md)
+- [A transaction of many restores never ended](a-transaction-of-many-restores-never-ended.md)
+- [A hung disk kept a restarted member out](a-hung-disk-keeps-a-restarted-member-out.md)
 - [A proxy's limit on bodies went unseen](proxys-limit-on-bodies-goes-unseen.md)
 - [`status` missed a proxy's limit on bodies](status-misses-a-proxys-limit-on-bodies.md)
 - [`status` missed the loss of the newest commit](status-misses-the-loss-of-the-newest-commit.md)

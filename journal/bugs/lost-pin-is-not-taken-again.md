@@ -8,6 +8,6 @@
 
 **Fix.** A pin that is lost after over a minute without a renewal is taken again. One that ends sooner was dropped by an operator, and stays dropped.
 
-**Test.** `TestAPinThatExpiredWhileItsClientWasAwayIsTakenAgain`.
+**Test.** `TestAPinThatHasLapsedIsTakenAgain`.
 
 **Cost.** One write after such a pause.

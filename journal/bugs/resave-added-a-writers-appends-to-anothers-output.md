@@ -16,7 +16,7 @@ If others have changed the file, it is sent again for that content alone. Anothe
 | Mark the record by `stays` and `own_output` together, and add no field. | Built first. It gave both a second meaning. |
 
 The price is a refusal by a restored file, if it is named by its path or others have changed it since.
-A record that b2cf8374 has kept does not tell a Writer from a mount, so its appends still follow the name.
+A record that b2cf8374 has kept does not tell a Writer from a mount, so its appends followed the name until [a later mend](an-old-kept-save-was-added-to-anothers-output.md).
 
 **A wrong guess.** That first way sent `stays` on to the committer. The repeat of a save that had been overtaken then named no item of the trash, so nobody was told where the output was.
 

@@ -10,4 +10,4 @@
 
 **Not changed.** A file that has its lab's group gets that of the lab to which it is copied. That is how one lab gives data to another, as with `cp`, and the manual has always said so.
 
-**Test.** `s3api.TestACopyKeepsAGroupThatWasChosenForItsSource`.
+**Test.** `s3api.TestACopyKeepsAGroupThatDecidesWhoMayRead`.

@@ -63,7 +63,7 @@ REFUSALS: list[tuple[type[Exception], str, Callable[[Client, str], object]]] = [
     (FileNotFoundError, "missing", lambda t, d: t.mkdir(f"{d}/missing/child")),
     (FileNotFoundError, "missing", lambda t, d: t.move(f"{d}/missing", f"{d}/new/place")),
     (FileNotFoundError, "missing", lambda t, d: t.upload("missing", f"{d}/new/place")),
-    (FileNotFoundError, "no version", lambda t, d: t.at("mistyped").exists(d)),
+    (coppice.ExpiredError, "no version", lambda t, d: t.at("mistyped").exists(d)),
     (FileExistsError, "file", lambda t, d: t.open(f"{d}/file", "x")),
     (FileExistsError, "file", lambda t, d: t.write_bytes(f"{d}/file", LARGE, replace=False)),
     (FileExistsError, "file", lambda t, d: t.write_many([(f"{d}/file", b"x")] * 20_000, replace=False)),
@@ -142,6 +142,21 @@ def test_an_append_follows_a_truncation(tree: Client, top: str) -> None:
             rotation.truncate(0)
         log.write("line")
     assert tree.read_text(path) == "line"
+
+
+def test_a_block_that_raises_saves_no_append_that_it_has_cut(tree: Client, top: str) -> None:
+    path = f"{top}/table"
+    tree.write_text(path, "old")
+
+    def fail() -> None:
+        with tree.open(path, "ab") as table:
+            table.write(b"half a record,")
+            table.truncate(table.tell() - 1)
+            raise KeyError
+
+    with pytest.raises(KeyError):
+        fail()
+    assert tree.read_text(path) == "old"
 
 
 @pytest.mark.parametrize("mode", ["w", "wb", "a", "r+b"])
@@ -479,6 +494,16 @@ def test_undelete_tells_of_what_stays_in_the_trash(tree: coppice.Client, top: st
     with pytest.warns(RuntimeWarning, match="1 other"):
         tree.undelete(f"{top}/run")
     assert tree.listdir(f"{top}/run") == ["stub"]
+
+
+def test_undelete_tells_of_the_rest_of_a_directory(tree: coppice.Client, top: str) -> None:
+    tree.write_text(f"{top}/run/results", "results")
+    with tree.transaction() as removal:
+        removal.remove(f"{top}/run/results")
+        removal.remove_tree(f"{top}/run", force=True)
+    *_, directory = tree.trash(f"{top}/run")
+    with pytest.warns(RuntimeWarning, match="1 other .* earlier"):
+        tree.undelete(directory)
 
 
 @pytest.mark.skipif(sys.platform != "linux", reason="only Linux has POSIX ACLs")

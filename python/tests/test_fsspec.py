@@ -4,12 +4,14 @@ import errno
 from datetime import UTC, datetime, tzinfo
 from pathlib import Path
 from typing import Any
+from unittest import mock
 
 import dask.array
 import fsspec
 import numpy
 import pandas
 import pyarrow.dataset
+import pyarrow.fs
 import pyarrow.parquet
 import pytest
 import zarr
@@ -80,6 +82,29 @@ def test_arrays_outlast_their_files(tree: coppice.Client, top: str, name: str) -
     assert numpy.array_equal(lazy.compute(scheduler="processes", num_workers=2), values)
 
 
+def test_an_array_whose_name_is_released_is_not_read_as_zeros(tree: coppice.Client, top: str, name: str) -> None:
+    zarr.create_array(f"coppice://{top}/depth.zarr", shape=8, chunks=2, dtype="u1")[:] = 7
+    tree.create_version(name, top)
+    array = zarr.open_array(f"coppice://{name}@{top}/depth.zarr", mode="r")
+    assert array[0] == 7
+    tree.release_version(name)
+    with pytest.raises(coppice.ExpiredError):
+        array[:]
+
+
+def test_pyarrow_empties_only_what_it_has_listed(tree: coppice.Client, top: str) -> None:
+    fs = fsspec.filesystem("coppice", skip_instance_cache=True)
+    fs.pipe({f"{top}/run/part-0": b"old", f"{top}/result": b"new"})
+
+    def after_a_move(_path: str) -> bool:
+        tree.move(f"{top}/result", f"{top}/run/part-0", replace=True)
+        return False
+
+    with fs.client, mock.patch.object(fs, "isdir", after_a_move), pytest.raises(OSError, match="moved there"):
+        pyarrow.fs.PyFileSystem(pyarrow.fs.FSSpecHandler(fs)).delete_dir_contents(f"{top}/run")
+    assert tree.read_bytes(f"{top}/run/part-0") == b"new"
+
+
 def test_a_version_is_read_and_never_written(tree: coppice.Client, top: str) -> None:
     fs = fsspec.filesystem("coppice")
     old = f"{tree.write_text(f'{top}/a.txt', 'old')}@{top}"
@@ -91,7 +116,7 @@ def test_a_version_is_read_and_never_written(tree: coppice.Client, top: str) -> 
         assert refusal.value.errno == errno.EROFS
     fs.cp(f"{old}/a.txt", f"{top}/b.txt")
     assert fs.cat(top, recursive=True) == {f"{top}/a.txt": b"new", f"{top}/b.txt": b"old"}
-    with pytest.raises(FileNotFoundError, match="no version"):
+    with pytest.raises(coppice.ExpiredError, match="no version"):
         fs.exists(f"mistyped@{top}")
     with pytest.raises(TypeError, match="version"):
         fsspec.filesystem("coppice", version="not the option's name")

@@ -13,6 +13,7 @@ import sys
 import tempfile
 import zipfile
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import chdir, nullcontext, suppress
 from pathlib import Path
 from typing import Any
@@ -24,6 +25,7 @@ from fsspec.generic import rsync
 from fsspec.implementations.local import LocalFileSystem
 
 import coppice
+from coppice._bridge import PROGRAM
 
 
 @pytest.fixture
@@ -144,18 +146,23 @@ def test_the_commit_decides_a_create(fs: Any, tree: coppice.Client, top: str, cr
     assert tree.read_text(f"{top}/claim") == "first"
 
 
-@pytest.mark.parametrize("call", ["get", "copy", "cat", "cat_ranges", "sizes", "walk"])
+@pytest.mark.parametrize("named", [False, True])
+@pytest.mark.parametrize("call", ["get", "copy", "cat", "cat_ranges", "sizes", "walk", "find"])
 def test_a_call_reads_one_version(
-    fs: Any, tree: coppice.Client, top: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, call: str
+    fs: Any, tree: coppice.Client, top: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, call: str, named: bool
 ) -> None:
-    paths = [f"{top}/run/{name}/out" for name in "abc"]
+    run = f"{top[1:]}@{top}/run" if named else f"{top}/run"
+    paths = [f"{run}/{name}/out" for name in "abc"]
     sizes = iter(range(1, 10_000))
+    tree.create_version(top[1:], top)
 
     def publish_and_take() -> Any:
         with tree.transaction() as tx:
             data = bytes(next(sizes))
-            for path in paths:
-                tx.write_bytes(path, data)
+            for name in "abc":
+                tx.write_bytes(f"{top}/run/{name}/out", data)
+            tx.release_version(top[1:])
+            tx.create_version(top[1:], top)
         return take()
 
     for name in "abc":
@@ -167,20 +174,58 @@ def test_a_call_reads_one_version(
         patch.setattr("coppice.filesystem._THREADS", 1)
         match call:
             case "get":
-                fs.get(f"{top}/run", str(tmp_path), recursive=True)
+                fs.get(run, str(tmp_path), recursive=True)
                 found = [path.stat().st_size for path in tmp_path.rglob("out")]
             case "copy":
-                fs.copy(f"{top}/run", f"{top}/copy", recursive=True)
+                fs.copy(run, f"{top}/copy", recursive=True)
                 found = [entry.size for entry in tree.walk(f"{top}/copy") if entry.kind == "file"]
             case "cat":
-                found = [len(data) for data in fs.cat(f"{top}/run/*/out").values()]
+                found = [len(data) for data in fs.cat(f"{run}/*/out").values()]
             case "cat_ranges":
                 found = [len(data) for data in fs.cat_ranges(paths, 0, None)]
             case "sizes":
                 found = fs.sizes(paths)
+            case "find":
+                found = [info["size"] for info in fs.find(run, maxdepth=2, detail=True).values()]
             case _:
-                found = [info["size"] for *_, files in fs.walk(f"{top}/run", detail=True) for info in files.values()]
+                found = [info["size"] for *_, files in fs.walk(run, detail=True) for info in files.values()]
     assert found == found[:1] * 3 != []
+
+
+def test_a_name_shows_only_what_it_keeps(fs: Any, top: str, name: str) -> None:
+    fs.pipe({f"{top}/run/a": b"a", f"{top}/beside": b"b"})
+    fs.client.create_version(name, f"{top}/run")
+    with pytest.raises(coppice.ExpiredError):
+        fs.find(f"{name}@{top}")
+    with pytest.raises(coppice.ExpiredError):
+        fs.cat([f"{name}@{top}/run/a", f"{name}@{top}/beside"])
+
+
+def test_a_released_name_is_no_missing_key(fs: Any, top: str, name: str) -> None:
+    fs.pipe(f"{top}/0.0", b"chunk")
+    fs.client.create_version(name, top)
+    store = fs.get_mapper(f"{name}@{top}")
+    assert (store.get("0.0"), store.get("0.1")) == (b"chunk", None)
+    fs.client.release_version(name)
+    calls: list[Callable[[], object]] = [
+        lambda: store.get("0.0"),
+        lambda: store.getitems(["0.0"], on_error="omit"),
+        lambda: "0.0" in store,
+        lambda: list(fs.walk(store.root)),
+    ]
+    for call in calls:
+        with pytest.raises(coppice.ExpiredError, match="no version"):
+            call()
+
+
+def test_a_failed_transaction_names_what_other_threads_gave_it(fs: Any, top: str) -> None:
+    fs.start_transaction()
+    fs.pipe(f"{top}/mine", b"")
+    with ThreadPoolExecutor() as pool:
+        pool.submit(fs.pipe, f"{top}/theirs", b"").result()
+    with pytest.warns(RuntimeWarning, match=r"1 changes by other threads.*/theirs"):
+        fs.transaction.complete(commit=False)
+    assert fs.ls(top) == []
 
 
 def test_a_name_is_no_pattern_if_something_has_it(fs: Any, top: str, tmp_path: Path) -> None:
@@ -589,6 +634,133 @@ def test_rm_of_a_pattern_leaves_what_is_moved_there_meanwhile(
     assert contents(fs, f"{top}/run") == {"calls.vcf": b"new"}
     fs.rm(f"{top}/run/*")
     assert contents(fs, f"{top}/run") == {}
+
+
+def move_as_another(source: str, to: str) -> None:
+    subprocess.run([PROGRAM, "mv", "--replace", source, to], check=True)
+
+
+def swap(top: str) -> None:
+    move_as_another(f"{top}/run", f"{top}/aside")
+    move_as_another(f"{top}/rerun", f"{top}/run")
+
+
+@pytest.mark.parametrize("within", [False, True])
+@pytest.mark.parametrize("removal", ["rm", "rm_file"])
+@pytest.mark.parametrize("listing", ["ls", "find", "glob", "walk"])
+def test_a_removal_takes_only_what_was_listed(
+    fs: Any, tree: coppice.Client, top: str, listing: str, removal: str, within: bool
+) -> None:
+    fs.pipe({f"{top}/run/calls.vcf": b"old", f"{top}/rerun/calls.vcf": b"new"})
+    assert list(getattr(fs, listing)(f"{top}/run/*" if listing == "glob" else f"{top}/run"))
+    swap(top)
+    for _attempt in range(2):
+        assert fs.isfile(f"{top}/run/calls.vcf")
+        with pytest.raises(OSError, match="moved there"), fs.transaction if within else nullcontext():
+            getattr(fs, removal)(f"{top}/run/calls.vcf")
+    assert tree.read_bytes(f"{top}/run/calls.vcf") == b"new"
+
+
+@pytest.mark.parametrize("since", ["ls", "cat", "open", "get", "cp", "cp_file", "mv", "pipe", "unlisted", "force"])
+def test_a_removal_takes_what_its_program_knows_of(
+    fs: Any, tree: coppice.Client, top: str, tmp_path: Path, since: str
+) -> None:
+    job = f"{top}/queue/{'other' if since == 'unlisted' else 'job'}"
+    fs.pipe({f"{top}/queue/job": b"1", f"{top}/next": b"2", f"{top}/own": b"3"})
+    fs.ls(f"{top}/queue")
+    move_as_another(f"{top}/next", job)
+    match since:
+        case "ls":
+            fs.ls(f"{top}/queue")
+        case "cat":
+            fs.cat(job)
+        case "open":
+            fs.open(job, "r").close()
+        case "get":
+            fs.get(job, str(tmp_path / "job"))
+        case "cp" | "cp_file":
+            getattr(fs, since)(job, f"{top}/done")
+        case "mv":
+            fs.mv(f"{top}/own", job)
+        case "pipe":
+            fs.pipe(job, b"4")
+    fs.rm(job, force=since == "force")
+    assert not tree.exists(job)
+
+
+@pytest.mark.parametrize("removal", ["rm", "rm_file"])
+@pytest.mark.parametrize("mover", ["client", "transaction", "thread", "directory", "file system"])
+def test_a_removal_takes_what_its_process_has_moved(
+    fs: Any, tree: coppice.Client, top: str, mover: str, removal: str
+) -> None:
+    old, new = f"{top}/run/calls.vcf", f"{top}/rerun/calls.vcf"
+    fs.pipe({old: b"old", new: b"new", f"{top}/theirs": b"theirs"})
+    fs.ls(f"{top}/run")
+    match mover:
+        case "client":
+            tree.move(new, old, replace=True)
+        case "transaction":
+            with tree.transaction() as tx:
+                tx.move(new, old, replace=True)
+        case "thread":
+            with ThreadPoolExecutor() as pool:
+                pool.submit(tree.move, new, old, replace=True).result()
+        case "directory":
+            tree.move(f"{top}/run", f"{top}/aside")
+            tree.move(f"{top}/rerun", f"{top}/run")
+        case "file system":
+            other = fsspec.filesystem("coppice", skip_instance_cache=True)
+            with other.client:
+                other.mv(new, old)
+    getattr(fs, removal)(old)
+    move_as_another(f"{top}/theirs", old)
+    with pytest.raises(OSError, match="moved there"):
+        getattr(fs, removal)(old)
+
+
+def test_a_removal_leaves_what_came_behind_a_read(fs: Any, top: str) -> None:
+    fs.pipe({f"{top}/run/calls.vcf": b"old", f"{top}/rerun/calls.vcf": b"new"})
+    (path,) = fs.find(f"{top}/run")
+    fs.cat(path)
+    swap(top)
+    with pytest.raises(OSError, match="moved there"):
+        fs.rm(path)
+
+
+def test_very_many_listings_do_not_end_a_guard(fs: Any, top: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("coppice._looks._MAX_PATHS", 2)
+    fs.pipe({f"{top}/{directory}/calls.vcf": b"" for directory in ["run", "rerun", *"abc"]})
+    fs.ls(f"{top}/run")
+    swap(top)
+    for directory in "abc":
+        fs.rm(fs.ls(f"{top}/{directory}", detail=False))
+    with pytest.raises(OSError, match="moved there"):
+        fs.rm(f"{top}/run/calls.vcf")
+
+
+@pytest.mark.parametrize("source", ["disk", "tree", "memory"])
+@pytest.mark.parametrize("taken", ["removed", "replaced", "created"])
+def test_rsync_takes_only_what_it_has_listed(
+    fs: Any, tree: coppice.Client, top: str, tmp_path: Path, source: str, taken: str
+) -> None:
+    url = {"disk": f"file://{tmp_path}", "tree": f"coppice://{top}/source", "memory": f"memory://{top}"}[source]
+    for name in ["same", "replaced", "created"]:
+        with fsspec.open(f"{url}/{name}", "wb") as file:
+            file.write(b"from the source")
+    fs.pipe({f"{top}/run/same": b"from the source", f"{top}/run/removed": b"old", f"{top}/run/replaced": b"old"})
+    fs.pipe(f"{top}/result", b"result")
+
+    def size_after_a_move(info: Any) -> Any:
+        """`rsync` asks for this between its listing and its changes."""
+        if tree.exists(f"{top}/result"):
+            tree.move(f"{top}/result", f"{top}/run/{taken}", replace=True)
+        return info["size"]
+
+    with pytest.raises(OSError, match=r"moved there|another entry|exists"):
+        rsync(url, f"coppice://{top}/run", delete_missing=True, dest_field=size_after_a_move)
+    assert tree.read_bytes(f"{top}/run/{taken}") == b"result"
+    rsync(url, f"coppice://{top}/run", delete_missing=True)
+    assert contents(fs, f"{top}/run") == dict.fromkeys(["created", "replaced", "same"], b"from the source")
 
 
 @pytest.mark.parametrize("cache", ["", "simplecache::", "filecache::", "blockcache::"])
@@ -1026,3 +1198,21 @@ def test_rsync_keeps_modes_and_hides_no_failure(fs: Any, top: str, tmp_path: Pat
     (tmp_path / "in/secret").write_text("longer")
     with pytest.raises(IsADirectoryError):
         rsync(f"{tmp_path}/in", f"coppice://{top}/blocked")
+
+
+@pytest.mark.parametrize("part", [".coppice-run-0123456789abcdef", ".s3-upload-0.7-0a"])
+def test_no_listing_comes_upon_a_part_of_a_task_or_an_upload(fs: Any, top: str, part: str) -> None:
+    fs.pipe({f"{top}/in.csv": b"", f"{top}/{part}/out.csv": b""})
+    assert fs.glob(f"{top}/**/*.csv") == fs.find(top, maxdepth=2) == fs.ls(top, detail=False) == [f"{top}/in.csv"]
+    assert fs.find(f"{top}/{part}") == [f"{top}/{part}/out.csv"]
+
+
+def test_a_transaction_makes_each_directory_once(fs: Any, top: str, tmp_path: Path) -> None:
+    for number in range(3400):
+        (tmp_path / str(number)).mkdir()
+        (tmp_path / f"{number}/calls").touch()
+    with fs.transaction:
+        fs.put(str(tmp_path), f"{top}/samples", recursive=True)
+        fs.mv(f"{top}/samples", f"{top}/done")
+        fs.pipe(f"{top}/samples/0/calls", b"again")
+    assert fs.client.stat(top).files == 3401

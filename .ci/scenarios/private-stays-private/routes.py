@@ -14,9 +14,12 @@ W = sys.argv[1]
 s3, tree = boto3.client("s3", endpoint_url=sys.argv[2], region_name="us-east-1"), coppice.Client()
 
 # The owner may read all the secrets, and a member of her group those of g. The stranger is in root's group.
-OWNER, MEMBER, STRANGER = "24001 --regid 24001", "24002 --regid 24100", "24003 --regid 0"
+# The colleague is in the project's, which the directory passes on if $MODE makes it setgid.
+OWNER, MEMBER, STRANGER, COLLEAGUE = "24001 --regid 24001", "24002 --regid 24100", "24003 --regid 0", "24004 --regid 24200"
 SCENE = """mkdir $L $L/d; cd $L; echo own-secret >f; cp f d/f; echo lab-secret >g; truncate -s +$SIZE f g d/f; echo >open
-chown -R 24001:24100 f g d; chmod 600 f; chmod 640 g; chmod 700 d; coppice put -r . $T"""
+chown -R 24001:24100 f g d; chmod 600 f; chmod 640 g; chmod 700 d; chgrp 24200 .; chmod $MODE .; coppice put -r . $T"""
+
+SCENES = [(10, "755"), (10, "2755"), (9 << 20, "2755")]
 
 # A step is a command, or a function of the directory's name. $T is that directory, $V its first version, and $L a local copy.
 # A row has the step, and the files that then have secrets.
@@ -34,6 +37,7 @@ POSIX = [
     ("ln f f2; ln g g2", f"{SAME} f2 g2"),
     ("for e in f g d/f; do cat $e >$L.bytes; cat $L.bytes >$e; done", SAME),
     ("for e in f g d/f; do echo >>$e; done", SAME),
+    ("gzip g; gzip -d g.gz; sed -i 1s/$/s/ f d/f", SAME),
     ("sed -i 1s/$/s/ f g d/f", SAME),
 ]
 EACH = "for e in f g d; do %s; done"
@@ -68,6 +72,8 @@ ROUTES: list[tuple[list[Step], str]] = [
     ([EACH % "coppice cp $T/$e $T/${e}2"], COPIED),
     ([EACH % "coppice cp --at $V $T/$e $T/${e}2"], COPIED),
     ([EACH % "coppice put -r $L/$e $T/${e}2"], COPIED),
+    (["coppice put $L/g $T/g2"], f"{SAME} g2"),
+    ([EACH % "coppice mv $T/$e $T/${e}2; coppice restore --force --from $V --was $T/$e $T/${e}2"], MOVED),
     ([EACH_FILE % "coppice put --replace - $T/$e <$L/$e"], SAME),
     (["chmod -R a+rX $L; coppice put -r --replace $L $T"], SAME),
     ([EACH % "coppice rm -r $T/$e", UNDELETE], SAME),
@@ -117,10 +123,10 @@ def readable(user: str, top: str, files: list[str]) -> dict[str, str]:
     return {line[0]: line[1] for line in lines if len(line) == 2}
 
 
-def take(number: int, size: int) -> list[str]:
+def take(number: int, size: int, mode: str) -> list[str]:
     """Returns what is wrong after one route."""
-    (steps, secrets), name = ROUTES[number], f"route-{number}-{size}"
-    env = os.environ | {"W": W, "T": f"/{name}", "L": f"{W}/{name}", "SIZE": str(size)}
+    (steps, secrets), name = ROUTES[number], f"route-{number}-{size}-{mode}"
+    env = os.environ | {"W": W, "T": f"/{name}", "L": f"{W}/{name}", "SIZE": str(size), "MODE": mode}
     for step in [SCENE, *steps]:
         if callable(step):
             step(name)
@@ -135,18 +141,19 @@ def take(number: int, size: int) -> list[str]:
     for place in top, f"{W}/{name}.got":
         if seen := readable(STRANGER, place, files):
             wrong.append(f"a stranger reads {seen} in {place}")
+        if seen := readable(COLLEAGUE, place, files):
+            wrong.append(f"a colleague reads {seen} in {place}")
         if "own-secret" in (seen := readable(MEMBER, place, files)).values():
             wrong.append(f"a member reads {seen} in {place}")
     # A copy, or an editor's new file, may be its maker's. But nobody loses all the ways to what was theirs.
     by_editor = any("sed -i" in step for step in steps if isinstance(step, str))
-    groupless = steps == [USERS_TASK % POSIX[-1][0]]  # Without --group, the new files of a user's task are shut to groups.
-    if len(readable(OWNER, top, files)) < 3 and not by_editor or not readable(MEMBER, top, files) and not groupless:
+    if len(readable(OWNER, top, files)) < 3 and not by_editor or not readable(MEMBER, top, files):
         wrong.append("the owner or her group is locked out")
     return [f"{name}: {steps}: {text}" for text in wrong]
 
 
 with ThreadPoolExecutor(6) as pool:
-    runs = [pool.submit(take, number, size) for number in range(len(ROUTES)) for size in (10, 9 << 20)]
+    runs = [pool.submit(take, number, *scene) for number in range(len(ROUTES)) for scene in SCENES]
     bugs = [text for run in runs for text in run.result()]
 for text in bugs:
     print("BUG:", text)

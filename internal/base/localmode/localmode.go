@@ -68,3 +68,7 @@ func InGroup(mode, from, to uint32) uint32 {
 
 // GroupMatters reports whether a mode treats the group and others differently.
 func GroupMatters(mode uint32) bool { return mode != InOtherGroup(mode) }
+
+// Restricts reports whether a mode makes the group decide who may read or enter. This is the rule for every route: the copy
+// of such an entry keeps its group, even in a setgid directory, or else gets the mode of InOtherGroup.
+func Restricts(mode uint32) bool { return (mode>>3^mode)&0o5 != 0 }

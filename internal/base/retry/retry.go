@@ -21,6 +21,19 @@ func Sleep(ctx context.Context, d time.Duration) bool {
 	return ctx.Err() == nil
 }
 
+// failoverSpan is longer than an election and a new committer's start take together.
+const failoverSpan = 20 * time.Second
+
+// ThroughFailover repeats a read for as long as a failover could be why it fails. That is no reason to give up a long job.
+func ThroughFailover[T any](ctx context.Context, read func(context.Context) (T, error)) (T, error) {
+	for start := time.Now(); ; {
+		value, err := read(ctx)
+		if !api.CodeOf(err).Transient() || time.Since(start) > failoverSpan || !Sleep(ctx, 250*time.Millisecond) {
+			return value, err
+		}
+	}
+}
+
 // MaxDamaged is how many damaged copies of an object it takes to believe that
 // the damage is in the store, and was not done on the way from it.
 const MaxDamaged = 8

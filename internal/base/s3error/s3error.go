@@ -101,6 +101,15 @@ func (e *Error) Error() string {
 	return text
 }
 
+// RejectsKeys reports whether the request was signed with keys that the store does not take, or takes no longer.
+func (e *Error) RejectsKeys() bool {
+	switch e.Code {
+	case "InvalidAccessKeyId", "SignatureDoesNotMatch", "InvalidToken", "ExpiredToken", "TokenRefreshRequired":
+		return true
+	}
+	return false
+}
+
 // Kind goes by the code, or by the status if the code is not known.
 func (e *Error) Kind() Kind {
 	kind, known := kinds[e.Code]

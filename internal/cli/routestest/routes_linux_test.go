@@ -53,7 +53,7 @@ type route struct {
 // opsThatDisplaceNothing are the fields of api.Op that need no route.
 var opsThatDisplaceNothing = []string{
 	"mkdir", "update", "guard", "name_version", "release_version", "take_lease", "renew_lease", "drop_lease",
-	"restore_trash", "empty_trash", "take_claim_lease", "end_claim_lease", "note_silence", "lock", "finish", "task",
+	"restore_trash", "empty_trash", "take_claim_lease", "end_claim_lease", "note_silence", "lock", "finish", "task", "note_sweep",
 }
 
 // In a route's text, "@" stands for the scene's directory, "#" for its version, "OLD" for an earlier one, and "LOCAL" for a local directory.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -94,8 +95,12 @@ func (f *forest) check(w twin, from string) {
 	}
 }
 
-func (f *forest) diff(before, after numbers) (pairs []btree.Pair[uint64]) {
-	for d := f.Diff(before, after); ; {
+func (f *forest) diff(before, after numbers) []btree.Pair[uint64] {
+	return f.differences(f.Diff(before, after))
+}
+
+func (f *forest) differences(d *btree.Differ[uint64]) (pairs []btree.Pair[uint64]) {
+	for {
 		pair, ok, err := d.Next()
 		if must(f.t, err); !ok {
 			return pairs
@@ -115,6 +120,13 @@ func (f *forest) checkDiff(before, after twin) {
 	}
 	if got := f.diff(before.tree, after.tree); !slices.Equal(got, want) {
 		f.t.Fatalf("diff: got %v, want %v", got, want)
+	}
+	middle := key(keySpace / 2)
+	for _, prefix := range []string{middle, middle[:len(middle)-1]} {
+		want := slices.DeleteFunc(slices.Clone(want), func(p btree.Pair[uint64]) bool { return !strings.HasPrefix(p.Key, prefix) })
+		if got := f.differences(f.DiffPrefix(before.tree, after.tree, prefix)); !slices.Equal(got, want) {
+			f.t.Fatalf("diff of %s: got %v, want %v", prefix, got, want)
+		}
 	}
 }
 
@@ -185,5 +197,20 @@ func TestADamagedNodeStopsOnlyThoseWhoNeedIt(t *testing.T) {
 	f.Source = f.blocks
 	if keys := f.keysFrom(all, ""); len(keys) != 17 {
 		t.Errorf("the tree holds %v", keys)
+	}
+}
+
+func TestADiffOfAPrefixLoadsOnlyItsPaths(t *testing.T) {
+	f := newForest(t, 4)
+	before := f.filled(1024)
+	after := before
+	for i := range 1024 {
+		must(t, f.Put(&after, key(i), 9999))
+	}
+	after = f.checkpoint(after)
+	height, _ := f.shape(after)
+	var pairs []btree.Pair[uint64]
+	if n := f.loads(func() { pairs = f.differences(f.DiffPrefix(before, after, key(501))) }); n > 2*height || len(pairs) != 1 {
+		t.Errorf("it found %v, and loaded %d blocks of two trees %d high", pairs, n, height)
 	}
 }

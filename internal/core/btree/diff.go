@@ -2,6 +2,7 @@ package btree
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/coppicefs/coppice/internal/core/block"
 )
@@ -17,6 +18,7 @@ type Pair[V any] struct {
 type Differ[V any] struct {
 	reader        Reader[V]
 	before, after frontier[V]
+	prefix        string // Only the keys that start with this are visited.
 }
 
 // frontier is what is left of one tree, the next item last.
@@ -39,6 +41,13 @@ func (r Reader[V]) Diff(before, after Tree[V]) *Differ[V] {
 		return frontier[V]{{height: maxHeight + 1, tree: t}}
 	}
 	return &Differ[V]{reader: r, before: start(before), after: start(after)}
+}
+
+// DiffPrefix is Diff for the keys that start with a prefix. Its cost follows the change to those.
+func (r Reader[V]) DiffPrefix(before, after Tree[V], prefix string) *Differ[V] {
+	d := r.Diff(before, after)
+	d.prefix = prefix
+	return d
 }
 
 // Next returns the next key that may differ.
@@ -96,7 +105,7 @@ func (d *Differ[V]) open(sides ...*frontier[V]) (err error) {
 		err = d.gather(nodes)
 	}
 	for i := 0; i < len(sides) && err == nil; i++ {
-		sides[i].push(nodes[i])
+		sides[i].push(nodes[i], d.prefix)
 	}
 	if err == nil && slices.ContainsFunc(nodes, func(n *node[V]) bool { return n.height > 0 }) {
 		d.prefetch(nodes)
@@ -104,7 +113,7 @@ func (d *Differ[V]) open(sides ...*frontier[V]) (err error) {
 	return err
 }
 
-// prefetch announces the children of nodes that were just opened, but for those that both sides have ahead of them.
+// prefetch announces the children of nodes that were just opened, if just one side has them ahead of it.
 func (d *Differ[V]) prefetch(nodes []*node[V]) {
 	const left, right = 1, 2
 	sides := map[block.Hash]int{}
@@ -118,7 +127,7 @@ func (d *Differ[V]) prefetch(nodes []*node[V]) {
 	var differing []Tree[V]
 	for _, n := range nodes {
 		for _, child := range n.children {
-			if child.ref != nil && sides[child.ref.Hash] != left|right {
+			if child.ref != nil && (sides[child.ref.Hash] == left || sides[child.ref.Hash] == right) {
 				differing = append(differing, child)
 			}
 		}
@@ -148,15 +157,22 @@ func (d *Differ[V]) gather(nodes []*node[V]) (err error) {
 	return nil
 }
 
-func (f *frontier[V]) push(n *node[V]) {
+// push adds those parts of a node that can have a key with a prefix.
+func (f *frontier[V]) push(n *node[V], prefix string) {
 	for i, value := range slices.Backward(n.values) {
-		*f = append(*f, item[V]{height: -1, key: n.keys[i].Text, value: value})
+		if strings.HasPrefix(n.keys[i].Text, prefix) {
+			*f = append(*f, item[V]{height: -1, key: n.keys[i].Text, value: value})
+		}
 	}
 	for i, child := range slices.Backward(n.children) {
 		next := item[V]{height: int(n.height) - 1, tree: child}
 		if i > 0 {
 			next.key = n.keys[i].Text
 		}
-		*f = append(*f, next)
+		endsBefore := i+1 < len(n.children) && n.keys[i+1].Text < prefix
+		startsAfter := next.key > prefix && !strings.HasPrefix(next.key, prefix)
+		if !endsBefore && !startsAfter {
+			*f = append(*f, next)
+		}
 	}
 }

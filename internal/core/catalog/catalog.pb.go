@@ -331,6 +331,67 @@ func (x *Hold) GetPaths() []string {
 	return nil
 }
 
+// LastQuota is the quota that was last set at a path, or brought there by a move. With no limits, it was cleared.
+type LastQuota struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Bytes         uint64                 `protobuf:"varint,1,opt,name=bytes" json:"bytes,omitempty"`
+	Entries       uint64                 `protobuf:"varint,2,opt,name=entries" json:"entries,omitempty"`
+	Version       uint64                 `protobuf:"varint,3,opt,name=version" json:"version,omitempty"` // This version put it there. With 0, only the directory's entry tells its quota.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LastQuota) Reset() {
+	*x = LastQuota{}
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LastQuota) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LastQuota) ProtoMessage() {}
+
+func (x *LastQuota) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LastQuota.ProtoReflect.Descriptor instead.
+func (*LastQuota) Descriptor() ([]byte, []int) {
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *LastQuota) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *LastQuota) GetEntries() uint64 {
+	if x != nil {
+		return x.Entries
+	}
+	return 0
+}
+
+func (x *LastQuota) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 // ExternalSubtree says where the row's entry was found, so that a recovery can find it again in a tree that it has rebuilt.
 type ExternalSubtree struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -348,7 +409,7 @@ type ExternalSubtree struct {
 
 func (x *ExternalSubtree) Reset() {
 	*x = ExternalSubtree{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[5]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -360,7 +421,7 @@ func (x *ExternalSubtree) String() string {
 func (*ExternalSubtree) ProtoMessage() {}
 
 func (x *ExternalSubtree) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[5]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -373,7 +434,7 @@ func (x *ExternalSubtree) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExternalSubtree.ProtoReflect.Descriptor instead.
 func (*ExternalSubtree) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{5}
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ExternalSubtree) GetVersion() uint64 {
@@ -430,7 +491,7 @@ type Home struct {
 
 func (x *Home) Reset() {
 	*x = Home{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[6]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -442,7 +503,7 @@ func (x *Home) String() string {
 func (*Home) ProtoMessage() {}
 
 func (x *Home) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[6]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -455,7 +516,7 @@ func (x *Home) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Home.ProtoReflect.Descriptor instead.
 func (*Home) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{6}
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Home) GetVersion() uint64 {
@@ -516,19 +577,22 @@ func (x *Home) GetEarlier() *Restore {
 
 // Restore says where an item of the trash has gone.
 type Restore struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint64                 `protobuf:"varint,1,opt,name=version" json:"version,omitempty"` // of the restore
-	Path          string                 `protobuf:"bytes,2,opt,name=path" json:"path,omitempty"`
-	Id            []byte                 `protobuf:"bytes,3,opt,name=id" json:"id,omitempty"`              // that it got there
-	Born          uint64                 `protobuf:"varint,4,opt,name=born" json:"born,omitempty"`         // of the item's entry
-	Replaced      bool                   `protobuf:"varint,5,opt,name=replaced" json:"replaced,omitempty"` // as in the item
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Version  uint64                 `protobuf:"varint,1,opt,name=version" json:"version,omitempty"` // of the restore
+	Path     string                 `protobuf:"bytes,2,opt,name=path" json:"path,omitempty"`
+	Id       []byte                 `protobuf:"bytes,3,opt,name=id" json:"id,omitempty"`              // that it got there
+	Born     uint64                 `protobuf:"varint,4,opt,name=born" json:"born,omitempty"`         // of the item's entry
+	Replaced bool                   `protobuf:"varint,5,opt,name=replaced" json:"replaced,omitempty"` // as in the item
+	// These are the item, and the index of the change that has restored it. Earlier releases set neither.
+	TrashId       string `protobuf:"bytes,6,opt,name=trash_id,json=trashId" json:"trash_id,omitempty"`
+	ChangeIndex   uint32 `protobuf:"varint,7,opt,name=change_index,json=changeIndex" json:"change_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[7]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -540,7 +604,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[7]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -553,7 +617,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{7}
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Restore) GetVersion() uint64 {
@@ -591,6 +655,20 @@ func (x *Restore) GetReplaced() bool {
 	return false
 }
 
+func (x *Restore) GetTrashId() string {
+	if x != nil {
+		return x.TrashId
+	}
+	return ""
+}
+
+func (x *Restore) GetChangeIndex() uint32 {
+	if x != nil {
+		return x.ChangeIndex
+	}
+	return 0
+}
+
 type Pack struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Added         uint64                 `protobuf:"varint,1,opt,name=added" json:"added,omitempty"` // the first version that may use it
@@ -603,7 +681,7 @@ type Pack struct {
 
 func (x *Pack) Reset() {
 	*x = Pack{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[8]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -615,7 +693,7 @@ func (x *Pack) String() string {
 func (*Pack) ProtoMessage() {}
 
 func (x *Pack) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[8]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -628,7 +706,7 @@ func (x *Pack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pack.ProtoReflect.Descriptor instead.
 func (*Pack) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{8}
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Pack) GetAdded() uint64 {
@@ -673,7 +751,7 @@ type Forward struct {
 
 func (x *Forward) Reset() {
 	*x = Forward{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[9]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -685,7 +763,7 @@ func (x *Forward) String() string {
 func (*Forward) ProtoMessage() {}
 
 func (x *Forward) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[9]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -698,7 +776,7 @@ func (x *Forward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forward.ProtoReflect.Descriptor instead.
 func (*Forward) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{9}
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Forward) GetTarget() string {
@@ -738,7 +816,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[10]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -750,7 +828,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[10]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -763,7 +841,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{10}
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Checkpoint) GetRecord() []byte {
@@ -783,7 +861,7 @@ type Epoch struct {
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[11]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -795,7 +873,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[11]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -808,7 +886,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{11}
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Epoch) GetNumber() uint64 {
@@ -834,7 +912,7 @@ type Setting struct {
 
 func (x *Setting) Reset() {
 	*x = Setting{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[12]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -846,7 +924,7 @@ func (x *Setting) String() string {
 func (*Setting) ProtoMessage() {}
 
 func (x *Setting) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[12]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -859,7 +937,7 @@ func (x *Setting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setting.ProtoReflect.Descriptor instead.
 func (*Setting) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{12}
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Setting) GetValue() uint64 {
@@ -879,7 +957,7 @@ type BackupLeases struct {
 
 func (x *BackupLeases) Reset() {
 	*x = BackupLeases{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[13]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -891,7 +969,7 @@ func (x *BackupLeases) String() string {
 func (*BackupLeases) ProtoMessage() {}
 
 func (x *BackupLeases) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[13]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -904,7 +982,7 @@ func (x *BackupLeases) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupLeases.ProtoReflect.Descriptor instead.
 func (*BackupLeases) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{13}
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *BackupLeases) GetLeases() []*BackupLease {
@@ -926,7 +1004,7 @@ type BackupLease struct {
 
 func (x *BackupLease) Reset() {
 	*x = BackupLease{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[14]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -938,7 +1016,7 @@ func (x *BackupLease) String() string {
 func (*BackupLease) ProtoMessage() {}
 
 func (x *BackupLease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[14]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -951,7 +1029,7 @@ func (x *BackupLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupLease.ProtoReflect.Descriptor instead.
 func (*BackupLease) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{14}
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *BackupLease) GetNonce() uint64 {
@@ -985,13 +1063,16 @@ type Schedule struct {
 	Fingerprint   uint64                 `protobuf:"fixed64,9,opt,name=fingerprint" json:"fingerprint,omitempty"`                            // of what it kept
 	Unfinished    bool                   `protobuf:"varint,10,opt,name=unfinished" json:"unfinished,omitempty"`                              // it left work to the next
 	BehindSinceMs int64                  `protobuf:"varint,11,opt,name=behind_since_ms,json=behindSinceMs" json:"behind_since_ms,omitempty"` // since when every collection has left garbage for lack of time; 0 if the last did not
+	Discards      uint64                 `protobuf:"varint,12,opt,name=discards" json:"discards,omitempty"`                                  // so many items had ever been discarded from the trash at the horizon
+	DiscardedBy   uint64                 `protobuf:"varint,13,opt,name=discarded_by,json=discardedBy" json:"discarded_by,omitempty"`         // and so many already at this checkpoint
+	BytesUntil    uint64                 `protobuf:"varint,14,opt,name=bytes_until,json=bytesUntil" json:"bytes_until,omitempty"`            // the catalog's packs from before this version may have bytes of a file
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Schedule) Reset() {
 	*x = Schedule{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[15]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1003,7 +1084,7 @@ func (x *Schedule) String() string {
 func (*Schedule) ProtoMessage() {}
 
 func (x *Schedule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[15]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1016,7 +1097,7 @@ func (x *Schedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schedule.ProtoReflect.Descriptor instead.
 func (*Schedule) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{15}
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Schedule) GetHorizon() uint64 {
@@ -1068,6 +1149,27 @@ func (x *Schedule) GetBehindSinceMs() int64 {
 	return 0
 }
 
+func (x *Schedule) GetDiscards() uint64 {
+	if x != nil {
+		return x.Discards
+	}
+	return 0
+}
+
+func (x *Schedule) GetDiscardedBy() uint64 {
+	if x != nil {
+		return x.DiscardedBy
+	}
+	return 0
+}
+
+func (x *Schedule) GetBytesUntil() uint64 {
+	if x != nil {
+		return x.BytesUntil
+	}
+	return 0
+}
+
 // Counts describes the collector's table of reference counts: see package counts.
 type Counts struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -1089,7 +1191,7 @@ type Counts struct {
 	AuditedMs       int64  `protobuf:"varint,13,opt,name=audited_ms,json=auditedMs" json:"audited_ms,omitempty"`          // when the last audit ended, or else when the table was started
 	AuditFailure    string `protobuf:"bytes,14,opt,name=audit_failure,json=auditFailure" json:"audit_failure,omitempty"`  // why the audit cannot go on
 	Miscount        string `protobuf:"bytes,15,opt,name=miscount" json:"miscount,omitempty"`                              // how the counts were found wrong; while it is set, nothing is deleted
-	Discards        uint64 `protobuf:"varint,18,opt,name=discards" json:"discards,omitempty"`                             // so many items had ever been discarded from the trash when erase_before was set
+	Discards        uint64 `protobuf:"varint,18,opt,name=discards" json:"discards,omitempty"`                             // when erase_before was set: the items ever discarded from the horizon's trash, plus those from the newest
 	EraseBefore     uint64 `protobuf:"varint,19,opt,name=erase_before,json=eraseBefore" json:"erase_before,omitempty"`    // a pack with a lower number may hold discarded bytes
 	SearchDue       bool   `protobuf:"varint,20,opt,name=search_due,json=searchDue" json:"search_due,omitempty"`          // the next audit has yet to look at every such pack
 	unknownFields   protoimpl.UnknownFields
@@ -1098,7 +1200,7 @@ type Counts struct {
 
 func (x *Counts) Reset() {
 	*x = Counts{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[16]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1110,7 +1212,7 @@ func (x *Counts) String() string {
 func (*Counts) ProtoMessage() {}
 
 func (x *Counts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[16]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1123,7 +1225,7 @@ func (x *Counts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counts.ProtoReflect.Descriptor instead.
 func (*Counts) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{16}
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Counts) GetBegun() uint64 {
@@ -1278,7 +1380,7 @@ type Import struct {
 
 func (x *Import) Reset() {
 	*x = Import{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[17]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1290,7 +1392,7 @@ func (x *Import) String() string {
 func (*Import) ProtoMessage() {}
 
 func (x *Import) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[17]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1303,7 +1405,7 @@ func (x *Import) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Import.ProtoReflect.Descriptor instead.
 func (*Import) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{17}
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Import) GetSource() string {
@@ -1339,7 +1441,7 @@ type ExpiryRule struct {
 
 func (x *ExpiryRule) Reset() {
 	*x = ExpiryRule{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[18]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1351,7 +1453,7 @@ func (x *ExpiryRule) String() string {
 func (*ExpiryRule) ProtoMessage() {}
 
 func (x *ExpiryRule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[18]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1364,7 +1466,7 @@ func (x *ExpiryRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiryRule.ProtoReflect.Descriptor instead.
 func (*ExpiryRule) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{18}
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ExpiryRule) GetAfterMs() int64 {
@@ -1399,7 +1501,7 @@ type ExpiryNote struct {
 
 func (x *ExpiryNote) Reset() {
 	*x = ExpiryNote{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[19]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1411,7 +1513,7 @@ func (x *ExpiryNote) String() string {
 func (*ExpiryNote) ProtoMessage() {}
 
 func (x *ExpiryNote) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[19]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1424,7 +1526,7 @@ func (x *ExpiryNote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiryNote.ProtoReflect.Descriptor instead.
 func (*ExpiryNote) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{19}
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ExpiryNote) GetVersion() uint64 {
@@ -1452,7 +1554,7 @@ type Family struct {
 
 func (x *Family) Reset() {
 	*x = Family{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[20]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1464,7 +1566,7 @@ func (x *Family) String() string {
 func (*Family) ProtoMessage() {}
 
 func (x *Family) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[20]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1477,7 +1579,7 @@ func (x *Family) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Family.ProtoReflect.Descriptor instead.
 func (*Family) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{20}
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Family) GetMembers() []string {
@@ -1509,7 +1611,7 @@ type Stored struct {
 
 func (x *Stored) Reset() {
 	*x = Stored{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[21]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1521,7 +1623,7 @@ func (x *Stored) String() string {
 func (*Stored) ProtoMessage() {}
 
 func (x *Stored) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[21]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1534,7 +1636,7 @@ func (x *Stored) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stored.ProtoReflect.Descriptor instead.
 func (*Stored) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{21}
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Stored) GetForTrash() uint64 {
@@ -1591,7 +1693,7 @@ type Cushion struct {
 
 func (x *Cushion) Reset() {
 	*x = Cushion{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[22]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1603,7 +1705,7 @@ func (x *Cushion) String() string {
 func (*Cushion) ProtoMessage() {}
 
 func (x *Cushion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[22]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1616,7 +1718,7 @@ func (x *Cushion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cushion.ProtoReflect.Descriptor instead.
 func (*Cushion) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{22}
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Cushion) GetPieces() uint32 {
@@ -1667,7 +1769,11 @@ const file_internal_core_catalog_catalog_proto_rawDesc = "" +
 	"\vdowntime_ms\x18\t \x01(\x04R\n" +
 	"downtimeMs\"\x1c\n" +
 	"\x04Hold\x12\x14\n" +
-	"\x05paths\x18\x01 \x03(\tR\x05paths\"\x8c\x01\n" +
+	"\x05paths\x18\x01 \x03(\tR\x05paths\"U\n" +
+	"\tLastQuota\x12\x14\n" +
+	"\x05bytes\x18\x01 \x01(\x04R\x05bytes\x12\x18\n" +
+	"\aentries\x18\x02 \x01(\x04R\aentries\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"\x8c\x01\n" +
 	"\x0fExternalSubtree\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x19\n" +
@@ -1682,13 +1788,15 @@ const file_internal_core_catalog_catalog_proto_rawDesc = "" +
 	"\x02id\x18\x05 \x01(\fR\x02id\x12\x17\n" +
 	"\aleft_in\x18\x06 \x01(\x04R\x06leftIn\x12\x17\n" +
 	"\aleft_at\x18\a \x01(\tR\x06leftAt\x122\n" +
-	"\aearlier\x18\b \x01(\v2\x18.coppice.catalog.RestoreR\aearlier\"w\n" +
+	"\aearlier\x18\b \x01(\v2\x18.coppice.catalog.RestoreR\aearlier\"\xb5\x01\n" +
 	"\aRestore\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x0e\n" +
 	"\x02id\x18\x03 \x01(\fR\x02id\x12\x12\n" +
 	"\x04born\x18\x04 \x01(\x04R\x04born\x12\x1a\n" +
-	"\breplaced\x18\x05 \x01(\bR\breplaced\"b\n" +
+	"\breplaced\x18\x05 \x01(\bR\breplaced\x12\x19\n" +
+	"\btrash_id\x18\x06 \x01(\tR\atrashId\x12!\n" +
+	"\fchange_index\x18\a \x01(\rR\vchangeIndex\"b\n" +
 	"\x04Pack\x12\x14\n" +
 	"\x05added\x18\x01 \x01(\x04R\x05added\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x16\n" +
@@ -1714,7 +1822,7 @@ const file_internal_core_catalog_catalog_proto_rawDesc = "" +
 	"\n" +
 	"expires_ms\x18\x02 \x01(\x03R\texpiresMs\x12\x1f\n" +
 	"\vdowntime_ms\x18\t \x01(\x04R\n" +
-	"downtimeMs\"\x88\x02\n" +
+	"downtimeMs\"\xe8\x02\n" +
 	"\bSchedule\x12\x18\n" +
 	"\ahorizon\x18\x02 \x01(\x04R\ahorizon\x12#\n" +
 	"\rcatalog_since\x18\x03 \x01(\x04R\fcatalogSince\x12\x14\n" +
@@ -1726,7 +1834,11 @@ const file_internal_core_catalog_catalog_proto_rawDesc = "" +
 	"unfinished\x18\n" +
 	" \x01(\bR\n" +
 	"unfinished\x12&\n" +
-	"\x0fbehind_since_ms\x18\v \x01(\x03R\rbehindSinceMsJ\x04\b\x01\x10\x02J\x04\b\x05\x10\tJ\x04\b\x14\x10\x15J\x04\b\x15\x10\x16J\x04\b\x1e\x10\x1f\"\x90\x05\n" +
+	"\x0fbehind_since_ms\x18\v \x01(\x03R\rbehindSinceMs\x12\x1a\n" +
+	"\bdiscards\x18\f \x01(\x04R\bdiscards\x12!\n" +
+	"\fdiscarded_by\x18\r \x01(\x04R\vdiscardedBy\x12\x1f\n" +
+	"\vbytes_until\x18\x0e \x01(\x04R\n" +
+	"bytesUntilJ\x04\b\x01\x10\x02J\x04\b\x05\x10\tJ\x04\b\x14\x10\x15J\x04\b\x15\x10\x16J\x04\b\x1e\x10\x1f\"\x90\x05\n" +
 	"\x06Counts\x12\x14\n" +
 	"\x05begun\x18\x01 \x01(\x04R\x05begun\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\fR\x04root\x12\x14\n" +
@@ -1793,37 +1905,38 @@ func file_internal_core_catalog_catalog_proto_rawDescGZIP() []byte {
 	return file_internal_core_catalog_catalog_proto_rawDescData
 }
 
-var file_internal_core_catalog_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_internal_core_catalog_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_internal_core_catalog_catalog_proto_goTypes = []any{
 	(*Name)(nil),            // 0: coppice.catalog.Name
 	(*NamedTree)(nil),       // 1: coppice.catalog.NamedTree
 	(*NewName)(nil),         // 2: coppice.catalog.NewName
 	(*Lease)(nil),           // 3: coppice.catalog.Lease
 	(*Hold)(nil),            // 4: coppice.catalog.Hold
-	(*ExternalSubtree)(nil), // 5: coppice.catalog.ExternalSubtree
-	(*Home)(nil),            // 6: coppice.catalog.Home
-	(*Restore)(nil),         // 7: coppice.catalog.Restore
-	(*Pack)(nil),            // 8: coppice.catalog.Pack
-	(*Forward)(nil),         // 9: coppice.catalog.Forward
-	(*Checkpoint)(nil),      // 10: coppice.catalog.Checkpoint
-	(*Epoch)(nil),           // 11: coppice.catalog.Epoch
-	(*Setting)(nil),         // 12: coppice.catalog.Setting
-	(*BackupLeases)(nil),    // 13: coppice.catalog.BackupLeases
-	(*BackupLease)(nil),     // 14: coppice.catalog.BackupLease
-	(*Schedule)(nil),        // 15: coppice.catalog.Schedule
-	(*Counts)(nil),          // 16: coppice.catalog.Counts
-	(*Import)(nil),          // 17: coppice.catalog.Import
-	(*ExpiryRule)(nil),      // 18: coppice.catalog.ExpiryRule
-	(*ExpiryNote)(nil),      // 19: coppice.catalog.ExpiryNote
-	(*Family)(nil),          // 20: coppice.catalog.Family
-	(*Stored)(nil),          // 21: coppice.catalog.Stored
-	(*Cushion)(nil),         // 22: coppice.catalog.Cushion
+	(*LastQuota)(nil),       // 5: coppice.catalog.LastQuota
+	(*ExternalSubtree)(nil), // 6: coppice.catalog.ExternalSubtree
+	(*Home)(nil),            // 7: coppice.catalog.Home
+	(*Restore)(nil),         // 8: coppice.catalog.Restore
+	(*Pack)(nil),            // 9: coppice.catalog.Pack
+	(*Forward)(nil),         // 10: coppice.catalog.Forward
+	(*Checkpoint)(nil),      // 11: coppice.catalog.Checkpoint
+	(*Epoch)(nil),           // 12: coppice.catalog.Epoch
+	(*Setting)(nil),         // 13: coppice.catalog.Setting
+	(*BackupLeases)(nil),    // 14: coppice.catalog.BackupLeases
+	(*BackupLease)(nil),     // 15: coppice.catalog.BackupLease
+	(*Schedule)(nil),        // 16: coppice.catalog.Schedule
+	(*Counts)(nil),          // 17: coppice.catalog.Counts
+	(*Import)(nil),          // 18: coppice.catalog.Import
+	(*ExpiryRule)(nil),      // 19: coppice.catalog.ExpiryRule
+	(*ExpiryNote)(nil),      // 20: coppice.catalog.ExpiryNote
+	(*Family)(nil),          // 21: coppice.catalog.Family
+	(*Stored)(nil),          // 22: coppice.catalog.Stored
+	(*Cushion)(nil),         // 23: coppice.catalog.Cushion
 }
 var file_internal_core_catalog_catalog_proto_depIdxs = []int32{
-	7,  // 0: coppice.catalog.Home.earlier:type_name -> coppice.catalog.Restore
-	14, // 1: coppice.catalog.BackupLeases.leases:type_name -> coppice.catalog.BackupLease
-	16, // 2: coppice.catalog.Counts.before:type_name -> coppice.catalog.Counts
-	19, // 3: coppice.catalog.ExpiryRule.notes:type_name -> coppice.catalog.ExpiryNote
+	8,  // 0: coppice.catalog.Home.earlier:type_name -> coppice.catalog.Restore
+	15, // 1: coppice.catalog.BackupLeases.leases:type_name -> coppice.catalog.BackupLease
+	17, // 2: coppice.catalog.Counts.before:type_name -> coppice.catalog.Counts
+	20, // 3: coppice.catalog.ExpiryRule.notes:type_name -> coppice.catalog.ExpiryNote
 	4,  // [4:4] is the sub-list for method output_type
 	4,  // [4:4] is the sub-list for method input_type
 	4,  // [4:4] is the sub-list for extension type_name
@@ -1842,7 +1955,7 @@ func file_internal_core_catalog_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_catalog_catalog_proto_rawDesc), len(file_internal_core_catalog_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

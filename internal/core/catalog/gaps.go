@@ -94,3 +94,16 @@ func (b Catalog) CheckNotUndoneAt(version uint64, timeMs int64) error {
 	}
 	return err
 }
+
+// CheckNoneUndoneSince fails if a recovery or a restore that may have undone writes was made after a time.
+func (b Catalog) CheckNoneUndoneSince(timeMs int64) error {
+	for until, err := range undoneUntil.Scan(b, "") {
+		if err != nil {
+			return err
+		}
+		if timeMs < int64(until.Value.GetValue()) {
+			return api.Errorf(api.Code_EXPIRED, "", "the tree has been recovered or restored meanwhile, and its last writes may have been undone")
+		}
+	}
+	return nil
+}

@@ -33,9 +33,9 @@ var (
 	Homes    = Table[*Home]{"m"}    // HomeKey
 	Restores = Table[*Restore]{"z"} // RestoreKey
 
-	StoredBytes = Table[*Stored]{"S"}  // the name of a token that descends from none
-	Cushions    = Table[*Cushion]{"R"} // the empty string
-	QuotaPaths  = Table[*Hold]{"Q"}    // the path of a directory whose quota has been set or cleared, and a slash
+	StoredBytes = Table[*Stored]{"S"}    // the name of a token that descends from none
+	Cushions    = Table[*Cushion]{"R"}   // the empty string
+	QuotaPaths  = Table[*LastQuota]{"Q"} // the path of a directory whose quota has been set or cleared, and a slash
 
 	ExpiryRules     = Table[*ExpiryRule]{"x"}   // the directory's path
 	Imports         = Table[*Import]{"i"}       // the path imported to, a NUL, and the end of the span
@@ -58,6 +58,9 @@ const (
 	HistoryKey = "history"
 	TrashKey   = "trash"
 )
+
+// TrashExpiredKey is the setting for the time, in milliseconds, up to which the last expiry has ended the items of the trash.
+const TrashExpiredKey = "trash-expired"
 
 // The rows of Backups: the leases that hold collection off, and those of followers, which only delay its deletes.
 const (

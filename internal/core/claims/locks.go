@@ -2,6 +2,7 @@ package claims
 
 import (
 	"cmp"
+	"math"
 	"strings"
 
 	"github.com/coppicefs/coppice/api"
@@ -63,6 +64,9 @@ func (e Editor) Lock(lease *api.Lease, op *api.Lock) error {
 		next.Held = old.Value.GetHeld()
 		next.Wanted = op.GetRanges()
 		next.Ticket = e.NewKey()
+		if since := op.GetWaitedSince(); since != 0 { // It follows the other waits that began in that version.
+			next.Ticket = min(next.Ticket, catalog.ChangeKey(since, math.MaxInt32)+next.Ticket)
+		}
 		return e.rewrite(key, old.Value, next)
 	}
 	if err := e.rewrite(key, old.Value, next); err != nil {
@@ -236,7 +240,8 @@ func (w *waking) passOver(c claim) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	if lease.Value.GetSilentMs() > 0 || lease.Value.GetEnded() {
+	silentMs, termMs := lease.Value.GetSilentMs(), 1000*lease.Value.GetSeconds()
+	if silentMs >= termMs/2 || lease.Value.GetEnded() {
 		return true, nil
 	}
 	blocker, err := w.holders.blocker(w.Catalog(), c.Key, c.Value.GetWanted())
@@ -257,7 +262,15 @@ func Waiting(b catalog.Catalog, req *api.AwaitLock, who string) (bool, error) {
 		return false, err
 	}
 	c, err := catalog.Claims.Get(b, claimKey(LeaseKey(req.GetLease()), req.GetClaim()))
-	return len(c.Value.GetWanted()) > 0, err
+	if err != nil || c.Value == nil {
+		return false, err
+	}
+	if req.GetInTree() {
+		if path, err := pathOf(b, c.Value.GetNode()); err != nil || path == "" {
+			return false, cmp.Or(err, error(api.Errorf(api.Code_NOT_FOUND, "", "the file has been removed or replaced")))
+		}
+	}
+	return len(c.Value.GetWanted()) > 0, nil
 }
 
 // Test returns who holds something in the way of a lock on the file at its path, and what. Both are nil if nobody does.

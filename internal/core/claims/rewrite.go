@@ -9,6 +9,7 @@ import (
 
 // KeepLocksOfFiles is for a path whose entry has been rewritten or removed in tree.
 // Each lock at or beneath the path stays if its own path still leads to a file. The others are cut loose.
+// The traces beneath it go, since a restore changes a file and leaves it with older stamps.
 func (e Editor) KeepLocksOfFiles(path string, tree *namespace.Editor) error {
 	top, err := find(e.Catalog(), path)
 	if err != nil || top == "" {
@@ -36,6 +37,11 @@ func (e Editor) KeepLocksOfFiles(path string, tree *namespace.Editor) error {
 				return err
 			}
 			continue
+		}
+		if wasFile && at.node != top {
+			if err := e.dropAllTraces(at.node); err != nil {
+				return err
+			}
 		}
 		for next := ""; !wasFile; {
 			edge, err := catalog.ClaimEdges.First(e.Catalog(), edgeKey(at.node, next))

@@ -65,6 +65,15 @@ func (e Editor) dropTraces(node string, kind catalog.Claim_Kind, granted []*api.
 	return nil
 }
 
+func (e Editor) dropAllTraces(node string) error {
+	for _, kind := range []catalog.Claim_Kind{catalog.Claim_RANGES, catalog.Claim_FLOCK} {
+		if err := e.dropTraces(node, kind, []*api.LockRange{{Last: api.LastByte, Exclusive: true}}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func errCameBetween(what string) error {
 	return api.Errorf(api.Code_CONFLICT, "", "the lock cannot be resumed: %s", what)
 }
@@ -116,6 +125,7 @@ func (e Editor) Resume(lease *api.Lease, op *api.Lock, who string, tree *namespa
 }
 
 // checkUnchanged fails if the file of a trace has been changed, moved or removed since that was left.
+// A move of a directory above it changes nothing. Whatever else replaces one has removed the trace: see KeepLocksOfFiles.
 func checkUnchanged(b catalog.Catalog, c *catalog.Claim, tree *namespace.Editor) error {
 	trace := c.GetTrace()
 	if trace == nil || trace.GetNameless() {
@@ -133,7 +143,7 @@ func checkUnchanged(b catalog.Catalog, c *catalog.Claim, tree *namespace.Editor)
 	if err != nil {
 		return err
 	}
-	if max(file.Changed, file.PathAttached) >= trace.GetLostIn() {
+	if max(file.Changed, file.Attached) >= trace.GetLostIn() {
 		return errCameBetween("its file has been changed or moved")
 	}
 	return nil

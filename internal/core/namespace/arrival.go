@@ -70,6 +70,15 @@ func (e *Entry) journey() journey {
 	return journey{entered: e.Attached, reach: anywhere}
 }
 
+// entered returns the version in which a move has brought e from another directory, or 0 if it was made in its own.
+func (e *Entry) entered() uint64 {
+	j := e.journey()
+	if e.Moved == 0 || j.reach == 0 && j.entered <= e.Born() {
+		return 0
+	}
+	return j.entered
+}
+
 // journeyOf returns the journey of the entry at from, once it has been moved.
 func (e *Editor) journeyOf(from, to place) journey {
 	common := shared(from, to)
@@ -141,7 +150,11 @@ func (s movedStep) arrivedSince(look *api.Look) bool {
 		return true
 	}
 	j, versions := s.journey(), look.GetEntered()
-	crossed := versions[min(s.height, len(versions)):min(s.height+int(j.reach), len(versions))]
+	reach := int(j.reach)
+	if reach == 0 && s.enteredAt() != 0 {
+		reach = 1 // It has come up from a subdirectory, which the delete may have been going to leave.
+	}
+	crossed := versions[min(s.height, len(versions)):min(s.height+reach, len(versions))]
 	return slices.ContainsFunc(crossed, func(version uint64) bool { return version != 0 && j.entered > version })
 }
 
@@ -151,7 +164,7 @@ func (s movedStep) enteredAt() uint32 {
 	switch {
 	case j.staged:
 		return 0 // A smaller task would have made it there.
-	case j.reach == 0 && j.entered <= s.Born():
+	case s.entered() == 0:
 		return 0 // It was made there, and has only been renamed.
 	case j.reach > 0 && j.entered < s.Attached:
 		return min(s.Moved, s.parent.Arrived) // Moved is the time of a later rename.

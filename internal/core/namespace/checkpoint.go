@@ -90,6 +90,22 @@ func fitsLeaf(n *extent.Node) bool {
 	return n.Height == 0 && len(n.Extents) <= maxLeafExtents && !slices.ContainsFunc(n.Extents, large)
 }
 
+// HasBytesBesideAChunk reports whether a checkpoint would leave in e itself both a few of the file's bytes and a reference.
+func (e *Entry) HasBytesBesideAChunk() bool {
+	has := func(kind extent.Kind) bool {
+		return slices.ContainsFunc(e.extents.Extents, func(x extent.Extent) bool { return x.Kind == kind })
+	}
+	return e.extents != nil && fitsLeaf(e.extents) && has(extent.Inline) && has(extent.Stored)
+}
+
+// WithStoredExtents returns an equal of a Large file whose extents are in a block, however few they are.
+func (f *Checkpointer) WithStoredExtents(e *Entry) *Entry {
+	stored := *e
+	stored.owner = 0
+	stored.setExtents(extent.Checkpoint(f.nodes.Writer, e.Extents()))
+	return &stored
+}
+
 func (f *Checkpointer) checkpointChildren(t btree.Tree[*Entry]) (btree.Tree[*Entry], error) {
 	f.depth++
 	defer func() { f.depth-- }()

@@ -157,7 +157,7 @@ func (e *Entry) describeBare(name string) *api.Entry {
 	out := &api.Entry{
 		Name: name, Kind: e.Kind(), Size: e.Size, Files: e.Files, Directories: e.Dirs,
 		Mode: uint32(e.Mode), MtimeNs: e.Mtime, Changed: e.Changed, Attached: e.Attached,
-		MovedS: int64(e.Moved), ArrivedS: int64(e.Arrived),
+		MovedS: int64(e.Moved), ArrivedS: int64(e.Arrived), Entered: e.entered(),
 		Born: e.Born(), Generation: e.Generation(), CtimeNs: e.Ctime(), Open: e.Open,
 	}
 	switch e.Form {

@@ -14,8 +14,7 @@ import (
 const floorName = 0
 
 func errForgotten(path string) error {
-	const text = "over %d others have written it since, so it no longer tells whether an earlier try was applied"
-	return api.Errorf(api.Code_EXPIRED, path, text, api.MaxWriters)
+	return api.Errorf(api.Code_EXPIRED, path, "%s", api.ForgottenWriter)
 }
 
 // forgottenUpTo returns the last version that may have had a save which e has forgotten, or 0.

@@ -35,7 +35,7 @@ func (e *Entry) HasWriter(name uint64) bool {
 // HasOtherWriter reports whether any writer but one has yet to finish a home.
 func (e *Entry) HasOtherWriter(name uint64) bool {
 	for w := range e.Named() {
-		if !w.Resting && w.Name != name && w.Opened != holesMark.Opened {
+		if !w.Resting && w.Name != name && !w.isGapMark() {
 			return true
 		}
 	}
@@ -74,7 +74,8 @@ func (e *Entry) Unsent(op *api.Patch) *api.Patch {
 		op.GetMetadata().Drop(name)
 	}
 	if sent != nil {
-		sent.Edits = nil
+		save.Partial = save.GetPartial() && !sent.GetAbridged()
+		sent.Edits, sent.Abridged = nil, false
 	}
 	return op
 }

@@ -280,6 +280,11 @@ func (e *Editor) KeepQuota(path string, former *Entry) (_ Effect, changed bool, 
 	return effect, true, err
 }
 
+// IsOverQuota reports whether a directory holds more than its own quota allows.
+func (e *Entry) IsOverQuota() bool {
+	return checkQuota([]*Entry{{Extra: e.Extra}}, e.Totals(), "") != nil
+}
+
 // checkFits checks e against the quota of an entry that it replaces.
 func (e *Entry) checkFits(former *Entry, path string) error {
 	if checkQuota([]*Entry{former}, e.Totals().minus(former.Totals()), path) != nil {

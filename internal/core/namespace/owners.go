@@ -86,6 +86,17 @@ func (dir ownership) ofNew(form Form, defaults *api.Defaults) ownership {
 	if form == Symlink {
 		o.mode = 0o777
 	}
+	if defaults.GetChosenGroup() {
+		return dir.passOnToCopy(o, form)
+	}
+	return dir.passOn(o, form)
+}
+
+// passOnToCopy is passOn for the copy of an entry that has o. No copy lets a group read what it could not read before.
+func (dir ownership) passOnToCopy(o ownership, form Form) ownership {
+	if o.gid != dir.gid && localmode.Restricts(uint32(o.mode)) {
+		return o
+	}
 	return dir.passOn(o, form)
 }
 
@@ -145,7 +156,7 @@ func (e *Entry) InheritFrom(dir *Entry) { e.setOwnership(dir.ownership().ofNew(e
 // copiedOwnership returns that of the top of a copy, when it comes to p from another path.
 func copiedOwnership(p place, top *Entry) ownership {
 	if !isRewrite(p.entry, top) {
-		return p.dir().passOn(top.ownership(), top.Form)
+		return p.dir().passOnToCopy(top.ownership(), top.Form)
 	}
 	o := p.entry.rewrittenOwnership()
 	source := top.ownership()

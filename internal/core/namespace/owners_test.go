@@ -67,7 +67,8 @@ func TestOwnersGroupsAndModes(t *testing.T) {
 	tree := []string{
 		"mkdir /home", chown("/home", 1, 10, 0o700), "put /home/secret s", chown("/home/secret", 1, 11, 0o4600),
 		"mkdir /shared", chown("/shared", 2, 20, 0o2770), "put /shared/f x", chown("/shared/f", 3, 20, 0o664),
-		"put /plain p",
+		"put /plain p", "mkdir /shared/run", chown("/shared/run", 3, 30, 0o2770), "mkdir /shared/run/sub", "put /shared/run/f x",
+		"put /banned b", chown("/banned", 4, 40, 0o604),
 	}
 	const caller = `defaults{uid:5 gid:50 mode:0640}`
 	for _, c := range []struct{ op, path, want string }{
@@ -93,6 +94,15 @@ func TestOwnersGroupsAndModes(t *testing.T) {
 		{`cp /home /shared/copy`, "/shared/copy", "1:20 2700"},
 		{`cp /home /shared/copy`, "/shared/copy/secret", "1:11 4600"},
 		{`copy{from:"/home" to:"/shared/copy" same_owner:true}`, "/shared/copy", "1:10 700"},
+		{`cp /shared/run /shared/copy`, "/shared/copy", "3:30 2770"},
+		{`cp /shared/run/sub /shared/copy`, "/shared/copy", "3:30 2770"},
+		{`cp /shared/run/f /shared/copy`, "/shared/copy", "3:30 660"},
+		{`cp /banned /shared/copy`, "/shared/copy", "4:40 604"},
+		{`cp /shared/f /shared/run/copy`, "/shared/run/copy", "3:30 664"},
+		{`put{path:"/shared/new" metadata{defaults{gid:50 mode:0640 of_source:true}}}`, "/shared/new", ":50 640"},
+		{`put{path:"/shared/new" metadata{defaults{gid:50 mode:0640 chosen_group:true}}}`, "/shared/new", "2:50 640"},
+		{`put{path:"/shared/new" metadata{defaults{gid:50 mode:0664 chosen_group:true}}}`, "/shared/new", "2:20 664"},
+		{`put{path:"/shared/f" replace:true metadata{defaults{gid:50 mode:0640 chosen_group:true}}}`, "/shared/f", "3:20 664"},
 		{`cp /plain /home/secret -replace`, "/home/secret", "1:11 600"},
 		{`cp /plain /shared/f -replace`, "/shared/f", "3:20 664"},
 		{`cp /home/secret /shared/f -replace`, "/shared/f", "1:20 600"},

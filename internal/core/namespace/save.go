@@ -209,7 +209,12 @@ func (e *Editor) rewrite(p place, op *api.Patch, copied map[int][]extent.Extent,
 	file.takeAttributes(former)
 	e.overtake(p, file)
 	if displaces {
+		size, err := e.reader().sizeIfSparse(former)
+		if err != nil {
+			return Effect{}, err
+		}
 		file.SetWriter(holesMark)
+		file.expectSize(max(size, former.expectedSize()))
 	}
 	if err := file.recordSave(save, openedHere, e.version); err != nil {
 		return Effect{}, err
@@ -410,10 +415,13 @@ func (e *Editor) SaveToTrash(op *api.Patch, own Displaced, copied map[int][]exte
 	case own.Start != nil:
 		file = e.attached(withoutWriter(own.Start, own.ID, save))
 	}
-	isPart := file.HasOtherWriter(save.GetWriter()) || save.GetPartial()
+	const nobody = 0 // Any record that is left with this writer's name came in a copy, and is a dead writer too.
+	isPart := file.HasOtherWriter(nobody) || save.GetPartial()
 	mark, marked := file.FindWriter(holesMark.Name, holesMark.Opened)
+	expected := file.expectedSize()
 	file.setWriterSet("")
 	file.setNameless(0)
+	file.expectSize(expected)
 	if marked {
 		file.SetWriter(mark)
 	}

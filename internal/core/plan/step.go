@@ -156,6 +156,7 @@ func catalogRow(op *api.Op) Step {
 	case *api.Op_NameVersion:
 		traits := Grows | when(kind.NameVersion.GetVersion() == 0, KeepsOwnVersion, 0)
 		dir := place(&kind.NameVersion.Path, Reads, Write, 0)
+		traits |= when(kind.NameVersion.GetVersion() != 0 && len(dir.Path) > len("/"), External, 0)
 		return Step{Name: "name version", At: dir, OnRoot: when(dir.Path == "", Write, 0), Traits: traits}
 	case *api.Op_ReleaseVersion: // The committer knows which directory the name keeps.
 		keepsSkipped := strings.HasPrefix(kind.ReleaseVersion.GetName(), api.SkippedPrefix)
@@ -170,6 +171,8 @@ func catalogRow(op *api.Op) Step {
 		return Step{Name: "claim lease", Anywhere: Read | Write}
 	case *api.Op_EndClaimLease, *api.Op_NoteSilence:
 		return Step{Name: "claim lease"}
+	case *api.Op_NoteSweep: // It concerns only the token's own deletes, and the copies with which a move begins.
+		return Step{Name: "note sweep", Anywhere: Write | Delete}
 	case *api.Op_Lock:
 		rights := when(api.AnyExclusive(kind.Lock.GetRanges()), Write, Read)
 		return Step{Name: "lock", At: place(&kind.Lock.Path, Reads, rights, 0), Traits: LateRights}

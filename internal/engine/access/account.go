@@ -15,7 +15,7 @@ type Limits struct {
 	Connections int64
 	Watchers    int64
 	Calls       int64 // listings, diffs and other calls outside a session
-	Leases      int64 // write leases, pins and claim leases together
+	Leases      int64 // write leases and claim leases together, and as many pins
 	// Linger is how long the connections of a token that has ended stay open, so that the outcomes of its last writes arrive.
 	Linger time.Duration
 }
@@ -55,6 +55,7 @@ func (g *gauge) addUpTo(n, limit int64) bool {
 // account is what one token holds on this server, and what it has done there.
 type account struct {
 	memory, connections, watchers, calls, leases gauge
+	pins                                         gauge // These are counted apart, so that readers cannot stop writes.
 	diagnostics                                  gauge // These calls are counted apart, so that a token at its limit can be told why.
 
 	requests, denied, limited atomic.Uint64
@@ -79,7 +80,8 @@ func newAccount(name string, limits Limits) *account {
 	set(&a.calls, limits.Calls, api.Code_OVERLOADED, "calls under way on one server", "calls")
 	set(&a.diagnostics, limits.Calls, api.Code_OVERLOADED, "calls for the status of one server", "calls")
 	set(&a.watchers, limits.Watchers, api.Code_OVER_QUOTA, "watchers on one server", "watchers")
-	set(&a.leases, limits.Leases, api.Code_OVER_QUOTA, "leases and pins", "leases")
+	set(&a.leases, limits.Leases, api.Code_OVER_QUOTA, "leases", "leases")
+	set(&a.pins, limits.Leases, api.Code_OVER_QUOTA, "pins", "leases")
 	return a
 }
 
@@ -144,13 +146,20 @@ func (p *Pass) WatcherRest() time.Duration {
 //
 // The count is that of the last scan of the catalog, plus what this server has let through since.
 func (p *Pass) LeaseRefusal(w *api.Write) *api.Error {
-	var n int64
+	var leases, pins int64
 	for _, op := range w.GetOps() {
-		if op.GetTakeLease() != nil || op.GetTakeClaimLease() != nil {
-			n++
+		switch {
+		case op.GetTakeLease().GetPin():
+			pins++
+		case op.GetTakeLease() != nil || op.GetTakeClaimLease() != nil:
+			leases++
 		}
 	}
-	return p.CountLeases(n)
+	if refusal := p.CountLeases(leases); refusal != nil || pins == 0 || p == nil || p.account == nil {
+		return refusal
+	}
+	p.account.leasesStale.Store(true)
+	return p.account.take(&p.account.pins, pins)
 }
 
 // CountLeases adds leases that are about to be taken in the token's name, unless that would pass its limit.

@@ -72,10 +72,13 @@ func TestRefusalsTellNothing(t *testing.T) {
 	}
 
 	l.prepare("quota /p bytes=1000")
+	owners := map[string][]byte{api.UIDAttr: []byte("1001"), api.GIDAttr: []byte("5000")}
+	l.ok(failure(l.admin.Update(ctx, "/p", client.Metadata{Attrs: owners})))
+	l.ok(failure(l.admin.Update(ctx, "/p", client.Metadata{Attrs: map[string][]byte{"user.study": []byte("secret")}})))
 	above, err := h.Stat(ctx, "/p")
 	l.ok(err)
 	bare := &api.Entry{Name: "p", Kind: api.Kind_DIRECTORY, Mode: 0o755, Attached: above.Attached, Changed: above.Attached}
-	bare.Id, bare.Born = l.refOf("/p").GetId(), above.Attached
+	bare.Id, bare.Born, bare.Attrs = l.refOf("/p").GetId(), above.Attached, owners
 	if !proto.Equal(above.Entry, bare) {
 		l.Errorf("the directory above shows %v", above.Entry)
 	}

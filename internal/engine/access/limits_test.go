@@ -268,6 +268,10 @@ func TestLeasesAreBoundedListedAndDropped(t *testing.T) {
 	l.is("one pin too many", err, client.ErrOverQuota)
 	l.atLimit(err, abuser.name(), "--token-leases")
 
+	if _, err := abuser.NewWriteLease(ctx, time.Hour); err != nil {
+		l.Errorf("its pins leave no room for an upload: %v", err)
+	}
+
 	held := list(abuser)
 	if len(held) < 2 || held[0].GetKind() != api.HeldLease_UPLOAD || held[1].GetKind() != api.HeldLease_PIN {
 		l.Fatalf("it holds %v", held)

@@ -26,6 +26,8 @@ func (r rights) call(method string, request any) *api.Error {
 		return nil
 	case api.Admin_AwaitStored_FullMethodName: // It tells no more than the status does.
 		return nil
+	case api.Tree_FindSweep_FullMethodName: // It tells only of the token's own deletes.
+		return nil
 	case api.Tree_Session_FullMethodName: // see Pass.Request
 		return nil
 	case api.Tree_List_FullMethodName, api.Tree_Diff_FullMethodName, api.Tree_Watch_FullMethodName,

@@ -90,7 +90,7 @@ func TestEveryMethod(t *testing.T) {
 	open := []string{
 		api.Tree_Session_FullMethodName, api.Tree_ListTrash_FullMethodName, api.Tree_SignUpload_FullMethodName,
 		api.Admin_Status_FullMethodName, api.Members_ListMembers_FullMethodName, api.Access_Whoami_FullMethodName,
-		api.Admin_ReportFailedSaves_FullMethodName, api.Admin_AwaitStored_FullMethodName,
+		api.Admin_ReportFailedSaves_FullMethodName, api.Admin_AwaitStored_FullMethodName, api.Tree_FindSweep_FullMethodName,
 	}
 	conn := l.connect(other.Bearer())
 	for _, method := range clientMethods() {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/subtle"
+	"maps"
 	"slices"
 	"sync/atomic"
 
@@ -150,7 +151,7 @@ func (p *Pass) NeedWhereFound(want plan.Rights, path string) *api.Error {
 }
 
 // Screen reduces what a Stat found on the way to the token's paths to what
-// is needed to walk through: not the totals, times or attributes of others' data.
+// is needed to walk through: not the totals, times or other attributes of others' data.
 func (p *Pass) Screen(paths []string, stats *api.Stats) {
 	for i, found := range stats.GetFound() {
 		if e := found.GetEntry(); p != nil && e != nil && !p.has(read, paths[i]) {
@@ -165,10 +166,13 @@ func (p *Pass) Screen(paths []string, stats *api.Stats) {
 	}
 }
 
+// screened keeps the owner and group, since the mode means nothing without them.
 func screened(e *api.Entry) *api.Entry {
+	owners := maps.Clone(e.GetAttrs())
+	maps.DeleteFunc(owners, func(name string, _ []byte) bool { return name != api.UIDAttr && name != api.GIDAttr })
 	return &api.Entry{
 		Name: e.GetName(), Kind: e.GetKind(), Mode: e.GetMode(), Attached: e.GetAttached(), Changed: e.GetAttached(),
-		Id: e.GetId(), Born: e.GetBorn(),
+		Id: e.GetId(), Born: e.GetBorn(), Attrs: owners,
 	}
 }
 

@@ -163,16 +163,20 @@ func TestWritersWhoMayNotReadTruncateAnEmptyFile(t *testing.T) {
 	h, dir := l.holder("w:/inbox"), l.refOf("/inbox")
 	for name, c := range map[string]struct {
 		offset int64 // The first writer's bytes go here, and the second's at the start.
-		want   string
+		isPart bool  // The second's file lacks a rank's bytes.
 	}{
-		"ranks": {2, "bb"},
-		"jobs":  {0, "bb"},
+		"ranks": {2, true},
+		"jobs":  {0, false},
 	} {
 		a, b := l.create(h, dir, name), l.create(h, dir, name)
 		l.save(a, "", 0, saves.SaveOptions{Rewrite: true})
 		l.save(b, "", 0, saves.SaveOptions{Rewrite: true})
 		l.save(a, "aaaa", c.offset, saves.SaveOptions{Stage: api.Save_FINISHED})
 		l.save(b, "bb", 0, saves.SaveOptions{Stage: api.Save_FINISHED})
-		l.holds("/inbox/"+name, c.want)
+		data, info, err := l.admin.WithUnfinished().ReadFile(l.Context(), "/inbox/"+name)
+		l.ok(err)
+		if string(data) != "bb" || info.GetUnfinished() != c.isPart {
+			t.Errorf("%s has %q, and unfinished is %t", name, data, info.GetUnfinished())
+		}
 	}
 }

@@ -47,5 +47,10 @@ func TestCopiesOfOldVersionsTakeNoLeasesBeyondTheLimit(t *testing.T) {
 		copies = append(copies, &api.Op{Op: &api.Op_Copy{Copy: &api.Copy{From: "/own/d", To: fmt.Sprint("/own/", i), At: at}}})
 	}
 	l.ok(failure(h.Apply(l.Context(), copies[0])))
-	l.atLimit(failure(h.Apply(l.Context(), copies[1:]...)), h.name(), "--token-leases")
+	l.ok(failure(h.Apply(l.Context(), copies[1:]...))) // They share one lease.
+	var refusal error
+	for range limit + 1 { // Each is refused, and leaves its lease behind.
+		refusal = failure(h.Apply(l.Context(), copies[0]))
+	}
+	l.atLimit(refusal, h.name(), "--token-leases")
 }

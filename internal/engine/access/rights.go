@@ -79,7 +79,7 @@ func (r rights) need(want right, path string) *api.Error {
 	if r.has(want, path) || (want&plan.Pass != 0 && r.leadsTo(path)) {
 		return nil
 	}
-	return api.Errorf(api.Code_DENIED, path, "token %s has no %s right there", r.token.GetName(), nameOf(want))
+	return api.Errorf(api.Code_DENIED, path, "token %s has no %s"+api.NoRightThere, r.token.GetName(), nameOf(want))
 }
 
 // needAbove asks for a right on the directory that holds path. Otherwise the

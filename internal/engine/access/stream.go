@@ -96,6 +96,7 @@ func (r rights) censorEvent(e *api.Event) {
 	switch {
 	case !known(e.GetPath()):
 		e.Type, e.Path, e.From = api.Event_REMOVE, e.GetFrom(), ""
+		e.Trashed = false
 	case e.GetFrom() != "" && !known(e.GetFrom()):
 		e.Type, e.From = api.Event_PUT, ""
 	}

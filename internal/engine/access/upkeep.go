@@ -68,8 +68,7 @@ func (g *Gate) Run(ctx context.Context, logger *slog.Logger) {
 		for _, p := range passes {
 			g.log(logger, p.Name(), p.account)
 			p.hangUpIfEnded(attempt, logger)
-			leases := &p.account.leases
-			urgent := leases.held.Load() >= leases.limit/2
+			urgent := max(p.account.leases.held.Load(), p.account.pins.held.Load()) >= p.account.leases.limit/2
 			stale := p.account.leasesStale.Load()
 			if stale && urgent || (stale || urgent) && now%countLeasesEvery == 0 {
 				recount = true
@@ -142,9 +141,9 @@ func (p *Pass) hangUpIfEnded(ctx context.Context, logger *slog.Logger) {
 
 // recountLeases replaces the tokens' estimates by what the catalog holds. If that cannot be read, they stay.
 func (g *Gate) recountLeases(ctx context.Context, passes []*Pass) {
-	before := make([]int64, len(passes))
+	before := make([]leaseCount, len(passes))
 	for i, p := range passes {
-		before[i] = p.account.leases.held.Load()
+		before[i] = leaseCount{p.account.leases.held.Load(), p.account.pins.held.Load()}
 	}
 	counts, err := countLeases(g.tree.Catalog(ctx, g.tree.Current()))
 	if err != nil {
@@ -152,24 +151,36 @@ func (g *Gate) recountLeases(ctx context.Context, passes []*Pass) {
 	}
 	for i, p := range passes {
 		p.account.leasesStale.Store(false)
-		p.account.leases.held.Add(counts[p.Name()] - before[i])
+		p.account.leases.held.Add(counts[p.Name()].leases - before[i].leases)
+		p.account.pins.held.Add(counts[p.Name()].pins - before[i].pins)
 	}
 }
 
-func countLeases(b catalog.Catalog) (map[string]int64, error) {
-	counts := map[string]int64{}
+type leaseCount struct{ leases, pins int64 }
+
+func countLeases(b catalog.Catalog) (map[string]leaseCount, error) {
+	counts := map[string]leaseCount{}
+	count := func(who string, isPin bool) {
+		c := counts[who]
+		if isPin {
+			c.pins++
+		} else {
+			c.leases++
+		}
+		counts[who] = c
+	}
 	for row, err := range catalog.Leases.Scan(b, "") {
 		if err != nil {
 			return nil, err
 		}
-		counts[row.Value.GetWho()]++
+		count(row.Value.GetWho(), row.Value.GetPinned() != 0)
 	}
 	for row, err := range catalog.ClaimLeases.Scan(b, "") {
 		if err != nil {
 			return nil, err
 		}
 		if !row.Value.GetEnded() {
-			counts[row.Value.GetWho()]++
+			count(row.Value.GetWho(), false)
 		}
 	}
 	return counts, nil

@@ -15,7 +15,9 @@ import (
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/engine/commit"
 	. "github.com/coppicefs/coppice/internal/engine/commit/committest"
+	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
+	"github.com/coppicefs/coppice/internal/storage/blockstore"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
@@ -343,6 +345,34 @@ func TestARepeatAtATakeoverKeepsItsTurn(t *testing.T) {
 		wantCode(t, b.Send(old), api.Code_OK)
 		if parked := b.Committer.Parked.Load(); parked > 0 {
 			t.Errorf("it was parked %d times", parked)
+		}
+	})
+}
+
+// The commit that a restore begins with has the backup's date.
+func TestCheckpointsAreNotBehindByTheAgeOfABackup(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := &refusing{Store: fakestore.NewInProcess(fakestore.Calm(), 1)}
+		c := New(t, store)
+		a := c.Lead("a", commit.Options{})
+		a.Do("mkdir /d")
+		backedUp, root := a.Latest(), c.Register.Root()
+		a.Kill()
+		Pass(24 * time.Hour)
+
+		first := commitlog.Resume(root.Head, commitlog.NumberAfterGap(root.Head.Number, time.Now()), 1, commitlog.Nonce())
+		first.TimeMs, first.Checkpoint = backedUp.TimeMs, backedUp.Checkpoint
+		canonical := first.Seal(0)
+		if err := blockstore.PutCopies(t.Context(), store, root.Tree, first.Pack(), commitlog.PackCommit(first.Hash, canonical)); err != nil {
+			t.Fatal(err)
+		}
+		store.on.Store(true)
+		b := At(t, store, commitlog.Root{Tree: root.Tree, Epoch: first.Epoch, Head: first.ID}).Lead("b", commit.Options{})
+		b.Do("mkdir /e")
+		Pass(time.Minute)
+		overdue := time.Duration(b.Committer.DescribeCheckpoints(b.Latest()).GetOverdueMs()) * time.Millisecond
+		if overdue == 0 || overdue > 2*time.Minute {
+			t.Errorf("after a minute without checkpoints, they are %v behind", overdue)
 		}
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/core/claims"
 	"github.com/coppicefs/coppice/internal/core/codec"
+	"github.com/coppicefs/coppice/internal/core/counts"
 	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/engine/access"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
@@ -100,6 +101,7 @@ func (tx transaction) apply(m meter) (patched *api.Patched, err error) {
 		}
 	}
 	restored := false
+	var named []namedDirectory
 	for i, op := range tx.GetWrite().GetOps() {
 		if restored {
 			op = intoTrash(op) // No version has the item yet, so to destroy it now would be to discard it.
@@ -133,6 +135,16 @@ func (tx transaction) apply(m meter) (patched *api.Patched, err error) {
 		if err != nil {
 			return nil, blame(op, err)
 		}
+		if dir := directoryNamedBy(op); dir != "" {
+			id, err := tx.tree.IDAt(dir)
+			if err != nil {
+				return nil, err
+			}
+			named = append(named, namedDirectory{op, id})
+		}
+	}
+	if err := tx.checkStillThere(named); err != nil {
+		return nil, err
 	}
 	if tx.beside != nil && tx.beside.last.Type == 0 && tx.GetWrite().GetDescribe() {
 		return nil, errAlone // It has left no stamp, so it needs keepInPlace.
@@ -192,7 +204,7 @@ func (tx transaction) record(effect namespace.Effect) error {
 func (tx transaction) do(index int, op *api.Op) error {
 	switch o := op.GetOp().(type) {
 	case *api.Op_NameVersion:
-		return tx.name(o.NameVersion)
+		return tx.name(index, o.NameVersion)
 	case *api.Op_ReleaseVersion:
 		return tx.release(index, o.ReleaseVersion)
 	case *api.Op_TakeLease:
@@ -201,6 +213,8 @@ func (tx transaction) do(index int, op *api.Op) error {
 		return tx.renewLease(o.RenewLease)
 	case *api.Op_DropLease:
 		return tx.dropLease(o.DropLease.GetLease())
+	case *api.Op_NoteSweep:
+		return tx.noteSweep(o.NoteSweep)
 	case *api.Op_EmptyTrash:
 		_, err := tx.takeTrash(op, o.EmptyTrash.GetId())
 		return err
@@ -240,7 +254,7 @@ func (tx transaction) do(index int, op *api.Op) error {
 
 func (tx transaction) copy(index int, op *api.Op) error {
 	clone := op.GetCopy()
-	quotas, err := tx.quotasReplacedBy(clone)
+	quotas, err := tx.quotasToKeep(index, clone)
 	if err != nil {
 		return err
 	}
@@ -302,7 +316,14 @@ func (tx transaction) adopt(g *ExternalSubtree, entry *namespace.Entry, source *
 	if source.GetVersion() == 0 || tx.GetWho() == Discarder { // A discard leaves out what is damaged.
 		source.Reset()
 	}
-	rows := []catalog.Change{catalog.Externals.SetWithEntry(catalog.ChangeKey(tx.commit.Number, len(tx.commit.Changes)), source, entry)}
+	// An entry that refers to nothing needs no row. One would put a tiny file's bytes in the catalog, whose packs cannot be erased.
+	// An empty directory has no bytes, and only this row tells a watcher which item it was.
+	var rows []catalog.Change
+	var refs counts.References
+	refs.AddEntry(entry)
+	if len(refs) > 0 || entry.IsDir() {
+		rows = append(rows, catalog.Externals.SetWithEntry(catalog.ChangeKey(tx.commit.Number, len(tx.commit.Changes)), source, entry))
+	}
 	for _, pack := range g.GetPacks() {
 		rows = append(rows, catalog.Packs.Set(pack.GetId(), &catalog.Pack{Added: tx.commit.Number, Size: pack.GetSize()}))
 	}

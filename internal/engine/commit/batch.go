@@ -314,6 +314,11 @@ func (b *batch) try(p *pending) {
 		b.recordRefusal(p, err)
 		return
 	}
+	for _, op := range p.GetWrite().GetOps() {
+		if dir := directoryNamedBy(op); dir != "" {
+			b.keepInPlace(dir)
+		}
+	}
 	b.recordOutcome(p, b.success(patched, described), described)
 }
 

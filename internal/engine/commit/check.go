@@ -56,6 +56,8 @@ func checkOp(op *api.Op) error {
 		return checkSeconds(o.RenewLease.GetSeconds())
 	case *api.Op_DropLease:
 		return nil
+	case *api.Op_NoteSweep:
+		return o.NoteSweep.Check()
 	case *api.Op_RestoreTrash:
 		return checkRestore(o.RestoreTrash)
 	case *api.Op_EmptyTrash:
@@ -78,7 +80,7 @@ func checkVersionName(name string) error {
 	if _, err := strconv.ParseUint(name, 10, 64); err == nil {
 		return api.Errorf(api.Code_INVALID, name, "a version's name cannot be a number")
 	}
-	if _, err := api.ParseTime(strings.TrimPrefix(name, "@"), time.UTC); err == nil && name[0] == '@' {
+	if _, err := api.ParseTime(strings.TrimPrefix(name, "@"), time.UTC); err == nil && name[0] == '@' || name == "@now" {
 		return api.Errorf(api.Code_INVALID, name, "a version's name cannot be a time")
 	}
 	if strings.TrimSpace(name) != name {

@@ -48,6 +48,9 @@ func (seq *sequencer) inheritTail(head *commitlog.State) {
 	now, nowMs := time.Now(), seq.clock.Ms(seq.cfg.Now())
 	for _, c := range head.Since(head.Checkpoint.Number) {
 		waited := time.Duration(max(nowMs-c.TimeMs, 0)) * time.Millisecond
+		if c.Epoch.StartsEra() || c.Epoch.Era() != head.Head.Epoch.Era() { // Its date is from before a recovery or a restore.
+			waited = min(waited, seq.cfg.longestCheckpointWait())
+		}
 		seq.checkpoints.count(c, now.Add(-waited))
 	}
 }
@@ -83,7 +86,7 @@ func (seq *sequencer) tendCheckpoints(ctx context.Context) <-chan time.Time {
 			stored: cp.stored, reloaded: cp.reloaded, busy: true, writing: cp.first, ration: cp.ration.after(cp.changes),
 		}
 		seq.remembering.Wait()
-		replies := seq.replyCache.Snapshot(head.TimeMs)
+		replies := seq.replyCache.Snapshot(head.TimeMs, seq.recentOutage(head))
 		seq.background(ctx, func() error { return seq.checkpoint(ctx, head, replies) })
 	}
 	return nil

@@ -56,7 +56,7 @@ func (d displacement) claimed(b catalog.Catalog, e *namespace.Editor) (bool, err
 	if err != nil || found {
 		return found, err
 	}
-	quotas, err := quotaKeysWithin(b, d.from)
+	quotas, err := quotasWithin(b, d.from)
 	return len(quotas) > 0, err
 }
 
@@ -135,13 +135,38 @@ func (tx transaction) displace(index int, op *api.Op, d displacement) error {
 	if err != nil {
 		return err
 	}
-	if d.from != "" {
-		if err := tx.moveQuotaKeys(d.from, d.path); err != nil {
-			return err
-		}
-		return tx.claims().Move(d.from, d.path)
+	// No number of locks may keep a directory from being removed. So the search for their holders
+	// is never cut short, and costs the write no more than uses up its token's share of the batch.
+	var search catalog.Meter
+	searched := func() catalog.Catalog {
+		rows := tx.draft.Catalog()
+		rows.Meter = &search
+		return rows
 	}
-	return tx.claims().KeepLocksOfFiles(d.path, tx.tree)
+	defer func() { tx.draft.RowMeter.Work += min(search.Work, 2*maxBatchWork) }()
+	holds, err := claims.HeldByPath(searched(), d.path, own)
+	if err != nil {
+		return err
+	}
+	if err := tx.follow(d); err != nil {
+		return err
+	}
+	loose, err := claims.LooseAmong(searched(), holds)
+	if err != nil {
+		return err
+	}
+	return tx.claims().Fence(loose)
+}
+
+// follow takes locks and quotas through a displacement that has been done.
+func (tx transaction) follow(d displacement) error {
+	if d.from == "" {
+		return tx.claims().KeepLocksOfFiles(d.path, tx.tree)
+	}
+	if err := tx.moveQuotaKeys(d.from, d.path); err != nil {
+		return err
+	}
+	return tx.claims().Move(d.from, d.path)
 }
 
 // doKeepingLocked is do, but refuses the swap of a draft in which a locked file has not kept its place. Its lock could not follow.

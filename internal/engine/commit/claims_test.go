@@ -225,26 +225,28 @@ func TestASilentHolderLosesItsLocksAndIsFenced(t *testing.T) {
 	})
 }
 
-// These epochs are shorter than its lease and the grace together.
+// These epochs are shorter than its lease and the grace together, and some than the grace alone.
 func TestADeadHolderLosesItsLockThroughRepeatedFailovers(t *testing.T) {
-	simulate(t, func(t *testing.T, c *Cluster) {
-		n := c.Lead("first", commit.Options{})
-		n.Do("put /f")
-		holder, next := newClaimant(t, n, "one", 8), newClaimant(t, n, "two", 8)
-		holder.want(api.Code_OK, lock(1, "/f", wholeFile))
-		next.want(api.Code_OK, waitFor(1, "/f", wholeFile))
-		for i := range 10 {
-			next.node.Kill()
-			next.node = c.Lead(fmt.Sprint("successor", i), commit.Options{})
-			for range 2 {
-				next.want(api.Code_OK)
-				Pass(5 * time.Second)
+	for _, epoch := range []time.Duration{10 * time.Second, 5 * time.Second, 3 * time.Second, 1500 * time.Millisecond} {
+		simulate(t, func(t *testing.T, c *Cluster) {
+			n := c.Lead("first", commit.Options{})
+			n.Do("put /f")
+			holder, next := newClaimant(t, n, "one", 8), newClaimant(t, n, "two", 8)
+			holder.want(api.Code_OK, lock(1, "/f", wholeFile))
+			next.want(api.Code_OK, waitFor(1, "/f", wholeFile))
+			for i := range 20 * time.Second / epoch {
+				next.node.Kill()
+				next.node = c.Lead(fmt.Sprint("successor", int(i)), commit.Options{})
+				for range 2 {
+					Pass(epoch / 2)
+					next.want(api.Code_OK)
+				}
 			}
-		}
-		if next.waiting(1) {
-			t.Error("a holder that has been dead for 100 s still has its lock")
-		}
-	})
+			if next.waiting(1) {
+				t.Errorf("with epochs of %v, a holder that has been dead for 20 s still has its lock", epoch)
+			}
+		})
+	}
 }
 
 func TestASilentHolderLosesThousandsOfLocksAsSoonAsOne(t *testing.T) {

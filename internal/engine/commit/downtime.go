@@ -8,6 +8,7 @@ import (
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/core/catalog"
+	"github.com/coppicefs/coppice/internal/engine/commitlog"
 )
 
 // A write lease or a pin is renewed by a commit, so it must not run while nobody can commit. The log cannot tell
@@ -117,7 +118,7 @@ func (tx transaction) checkSettled(guard *api.Guard) error {
 	if !guard.GetSettled() {
 		return nil
 	}
-	from, err := tx.recentFromS()
+	from, err := tx.recentFromS(0)
 	if err != nil {
 		return err
 	}
@@ -134,15 +135,28 @@ func (tx transaction) checkRecent(remove *api.Remove) error {
 	if err != nil || arrived == 0 {
 		return err
 	}
-	from, err := tx.recentFromS()
+	from, err := tx.recentFromS(recent.GetEarlierMs())
 	if err != nil || arrived < from {
 		return err
 	}
 	return api.Errorf(api.Code_BUSY, remove.GetPath(), "it has just been moved there; read it first, or wait for a minute")
 }
 
-// recentFromS returns the Unix time from which a move counts as a recent arrival.
-func (tx transaction) recentFromS() (int64, error) {
+// recentFromS returns the Unix time from which a move counts as a recent arrival, or did so some milliseconds ago.
+func (tx transaction) recentFromS(agoMs uint64) (int64, error) {
 	last, err := tx.draft.Catalog().LastOutage()
-	return last.RecentFromMs(tx.commit.TimeMs) / 1000, err
+	return last.RecentFromMs(tx.commit.TimeMs-int64(min(agoMs, uint64(tx.commit.TimeMs)))) / 1000, err
+}
+
+// recentOutage returns the length of the last outage, if that has ended within the time for which outcomes are remembered.
+// No client could ask for one meanwhile, so it does not count towards their age.
+func (seq *sequencer) recentOutage(head *commitlog.State) time.Duration {
+	last, err := catalog.Open(seq.cfg.Log.BlockStore.Resident(), head.Catalog).LastOutage()
+	if err != nil { // Its rows are not worth waiting for. The cache keeps within its bytes all the same.
+		return time.Duration(head.TimeMs) * time.Millisecond
+	}
+	if head.TimeMs-last.EndMs > seq.cfg.Memory.Milliseconds() {
+		return 0
+	}
+	return time.Duration(last.LengthMs) * time.Millisecond
 }

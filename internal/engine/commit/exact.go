@@ -17,7 +17,7 @@ import (
 // Invariant: a write's version shows what that write left. Only changes in place, such as appends, may follow one another in a commit.
 //
 // So before a write is applied, all its paths are looked at. It waits for the next commit if one that it changes, or a directory above
-// that, was attached or vacated in this commit, or if something that it moves, replaces or removes has changed or been described in this commit.
+// that, was attached or vacated in this commit, or if something that it moves, replaces or removes has changed, or been described or named, in this commit.
 // A transaction that names or pins its own version needs all of that version to be exact, so it closes its commit. A commit is filled thus:
 //
 //	writes that have waited twice, oldest first ─▶ the others ─▶ one that closes the commit
@@ -79,7 +79,7 @@ func topOf(path string) string {
 }
 
 // keepInPlace has whatever would displace an entry wait for the next commit, even if the entry has no new stamp.
-// A client that has been told of it makes a Ref of its path and this version.
+// A client that has been told of it makes a Ref of its path and this version, and a name must find its directory there.
 func (b *batch) keepInPlace(entry string) {
 	for at := topOf(entry); !b.kept[at]; at = path.Dir(at) {
 		b.kept[at] = true

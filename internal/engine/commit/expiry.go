@@ -22,7 +22,8 @@ import (
 // Whatever could keep a live holder from being heard does not count against it:
 //   - A write renews the lease when it arrives, so a store that holds up commits ends no lease.
 //   - Silence is counted in ticks of this process, so a pause of it counts as one tick.
-//   - Each epoch goes on from the silence that the last has noted, once holders have had time to find the new committer.
+//   - Each epoch goes on from the silence that the last has noted. A silence that spans a failover may last takeoverGrace longer,
+//     so that holders can find the new committer. It gets that once, however many failovers it spans.
 //   - A holder whose writes do not get through knocks, which renews the lease too. Since a knock shows no token, it
 //     counts only for knocksFor after the last write, or whoever had overheard one could keep a dead client's locks.
 //
@@ -34,7 +35,7 @@ const (
 	// tracesFor is how long a mount can resume the locks that it has lost.
 	tracesFor = 10 * time.Minute
 	// Silence is noted once it has lasted so many eighths of the lease, and again after each further one.
-	// A live holder renews within two.
+	// A live holder renews within two. One that a new epoch has yet to hear is noted from the first, since the epoch may be short.
 	missedEighths = 4
 	leasesPerEnd  = 64 // in one write
 	// maxRepeatedEnds bounds the ends of one tick beyond the first of each lease.
@@ -48,35 +49,44 @@ type silence struct {
 }
 
 type countdown struct {
-	who        string
-	client     string // It is empty unless the holder polls.
-	term, left time.Duration
-	unproven   time.Duration // So long has passed since the last write.
-	inherited  bool          // Its holder has not been heard in this epoch, and may have been silent in the last.
+	who       string
+	client    string // It is empty unless the holder polls.
+	term      time.Duration
+	silent    time.Duration // Its holder has gone unheard for so long.
+	unproven  time.Duration // So long has passed since the last write.
+	inherited bool          // Its holder has not been heard in this epoch, and may have been silent in the last.
 }
 
 func newCountdown(lease *catalog.ClaimLease, inherited bool) *countdown {
-	term := time.Duration(lease.GetSeconds())*time.Second + silenceTick // The first tick may come at once.
-	c := &countdown{who: lease.GetWho(), client: string(lease.GetClient()), term: term, left: term, inherited: inherited}
+	c := &countdown{who: lease.GetWho(), client: string(lease.GetClient()), term: time.Duration(lease.GetSeconds()) * time.Second}
+	c.renew()
 	if inherited {
-		c.left += takeoverGrace - time.Duration(lease.GetSilentMs())*time.Millisecond
+		c.silent, c.inherited = time.Duration(lease.GetSilentMs())*time.Millisecond, true
 	}
 	return c
 }
 
 func (c *countdown) renew() {
-	c.left = max(c.left, c.term)
+	c.silent = -silenceTick // The next tick may come at once.
 	c.inherited = false
+}
+
+// left returns how much more silence ends the lease.
+func (c *countdown) left() time.Duration {
+	if c.inherited {
+		return c.term + takeoverGrace + silenceTick - c.silent
+	}
+	return c.term - c.silent
 }
 
 // toNote returns the silence that the lease's row should have, if it has noted now.
 func (c *countdown) toNote(noted time.Duration) time.Duration {
-	eighth, silent := (c.term-silenceTick)/8, c.term-silenceTick-c.left
+	eighth := c.term / 8
 	switch {
-	case !c.inherited && silent < missedEighths*eighth:
+	case !c.inherited && c.silent < missedEighths*eighth:
 		return 0
-	case silent >= noted+eighth:
-		return silent
+	case c.silent >= noted+eighth:
+		return c.silent
 	}
 	return noted
 }
@@ -136,7 +146,7 @@ func (s *silence) tick(rows []leaseRow, epochStart uint64) (ends, notes []*api.O
 		if c == nil {
 			c = newCountdown(row.Value, id.Number < epochStart)
 		}
-		c.left -= silenceTick
+		c.silent += silenceTick
 		c.unproven += silenceTick
 		leases[id] = c
 
@@ -144,8 +154,8 @@ func (s *silence) tick(rows []leaseRow, epochStart uint64) (ends, notes []*api.O
 		onlyTraces := row.Value.GetEnded() && row.Value.GetClaims() == 0 && row.Value.GetTraces() > 0
 		noted := time.Duration(row.Value.GetSilentMs()) * time.Millisecond
 		switch {
-		case onlyTraces && c.left > -tracesFor:
-		case c.left <= 0 || row.Value.GetEnded():
+		case onlyTraces && c.left() > -tracesFor:
+		case c.left() <= 0 || row.Value.GetEnded():
 			end := &api.EndClaimLease{Lease: lease, LeaveTraces: c.client != "" && !onlyTraces}
 			op := &api.Op{Op: &api.Op_EndClaimLease{EndClaimLease: end}}
 			ends = append(ends, op)

@@ -2,6 +2,7 @@ package commit_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/engine/commit"
@@ -56,5 +57,32 @@ func TestStaleWritesPushOutNoOutcome(t *testing.T) {
 			wantStale(t, n.Send(Write("put /stale")))
 		}
 		wantCode(t, n.Send(recent), api.Code_OK)
+	})
+}
+
+// Its client could not ask meanwhile, and may come back some time after the first commit.
+func TestAnOutageDoesNotAgeAnOutcome(t *testing.T) {
+	simulate(t, func(t *testing.T, c *Cluster) {
+		a := c.Lead("a", commit.Options{})
+		applied, unsent := Write("put /applied"), Write("put /unsent")
+		applied.Since = a.Do("put /f")
+		unsent.Since = applied.GetSince()
+		wantCode(t, a.Send(applied), api.Code_OK)
+		Checkpoint()
+		a.Kill()
+		Pass(time.Hour)
+
+		b := c.Lead("b", commit.Options{})
+		b.Do("put /g")
+		Pass(5 * time.Minute)
+		b.Do("put /h")
+		Checkpoint()
+		wantCode(t, b.Send(applied), api.Code_OK)
+		wantCode(t, b.Send(unsent), api.Code_OK)
+
+		Pass(15 * time.Minute)
+		b.Do("put /i")
+		Checkpoint()
+		wantStale(t, b.Send(applied))
 	})
 }

@@ -35,7 +35,37 @@ func (tx transaction) checkNameable(version uint64, dir string) error {
 	return err
 }
 
-func (tx transaction) name(op *api.NameVersion) error {
+// namedDirectory is one that a write names in its own version, which is the end of its commit.
+type namedDirectory struct {
+	op *api.Op
+	id namespace.ID
+}
+
+// directoryNamedBy returns the path of such a directory, or "".
+func directoryNamedBy(op *api.Op) string {
+	if name := op.GetNameVersion(); name.GetVersion() == 0 {
+		return name.GetPath()
+	}
+	return ""
+}
+
+// checkStillThere refuses a transaction whose later steps have taken away a directory that it names.
+func (tx transaction) checkStillThere(named []namedDirectory) error {
+	for _, dir := range named {
+		path := directoryNamedBy(dir.op)
+		id, err := tx.tree.IDAt(path)
+		if err != nil && !namespace.Absent(err) {
+			return err
+		}
+		if err != nil || id != dir.id {
+			const why = "a name is for the end of its transaction, which takes this directory away; name it in a write of its own"
+			return blame(dir.op, api.Errorf(api.Code_INVALID, path, why))
+		}
+	}
+	return nil
+}
+
+func (tx transaction) name(index int, op *api.NameVersion) error {
 	name := op.GetName()
 	old, err := catalog.Names.Get(tx.draft.Catalog(), name)
 	if err != nil {
@@ -46,6 +76,9 @@ func (tx transaction) name(op *api.NameVersion) error {
 	}
 	if err := tx.checkNameable(op.GetVersion(), cmp.Or(op.GetPath(), "/")); err != nil {
 		return err
+	}
+	if refusal := tx.startOf(index).GetRefusal(); refusal != nil { // A server has looked into an earlier version.
+		return refusal
 	}
 	version, err := tx.hold(op.GetVersion(), catalog.Names.Key(name), catalog.ScopeOf(op.GetPath()))
 	if err != nil {

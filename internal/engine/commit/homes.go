@@ -136,6 +136,7 @@ func (tx transaction) noteRestore(item trash.Item, to string) error {
 		return err
 	}
 	restore := &catalog.Restore{Version: tx.commit.Number, Path: to, Id: id[:], Born: item.Entry.Born(), Replaced: item.Replaced}
+	restore.TrashId, restore.ChangeIndex = item.ID.String(), uint32(len(tx.commit.Changes)-1)
 	rows, err := tx.draft.Catalog().SetRestore(catalog.RestoreKey(item.ID.Version, item.Path), restore, tx.draft.TrashFloor())
 	if err != nil {
 		return err

@@ -54,6 +54,7 @@ func TestALostLockIsResumedUnlessSomethingCameBetween(t *testing.T) {
 		"another shared lock":      {held: sharedFile, after: borrow(sharedFile)},
 		"a change while it held":   {held: wholeFile, before: change("put /d/f new -replace")},
 		"a removal while it held":  {held: wholeFile, before: change("rm /d/f")},
+		"a move above it":          {held: wholeFile, after: change("mv /d /e; mv /e /d")},
 		"a failover": {held: wholeFile, after: func(holder, other *claimant) {
 			other.node.Kill()
 			holder.node = nil
@@ -64,9 +65,11 @@ func TestALostLockIsResumedUnlessSomethingCameBetween(t *testing.T) {
 		"a waiter": {held: firstTen, want: api.Code_CONFLICT,
 			before: func(_, other *claimant) { other.want(api.Code_OK, waitFor(1, "/d/f", sharedFile)) },
 			after:  func(_, other *claimant) { other.want(api.Code_OK, lock(1, "")) }},
-		"a rewrite":          {held: wholeFile, after: change("put /d/f new -replace"), want: api.Code_CONFLICT},
-		"a removal":          {held: wholeFile, after: change("rm /d/f; put /d/f"), want: api.Code_CONFLICT},
-		"a move and back":    {held: wholeFile, after: change("mv /d /e; mv /e /d"), want: api.Code_CONFLICT},
+		"a rewrite":       {held: wholeFile, after: change("put /d/f new -replace"), want: api.Code_CONFLICT},
+		"a removal":       {held: wholeFile, after: change("rm /d/f; put /d/f"), want: api.Code_CONFLICT},
+		"a move and back": {held: wholeFile, after: change("mv /d/f /e; mv /e /d/f"), want: api.Code_CONFLICT},
+		"a restore above it": {held: wholeFile, want: api.Code_CONFLICT,
+			before: change("cp /d /old; put /d/f new -replace"), after: change("cp /old /d -replace -force")},
 		"too long":           {held: wholeFile, after: func(_, _ *claimant) { Pass(11 * time.Minute) }, want: api.Code_CONFLICT},
 		"an operator's drop": {held: wholeFile, before: func(holder, _ *claimant) { holder.end() }, want: api.Code_CONFLICT},
 		"more than it held":  {held: firstTen, wanted: wholeFile, want: api.Code_CONFLICT},

@@ -4,6 +4,9 @@ package commit
 //   - while a mount holds a place that it would change, and
 //   - once, while mounts are asked whether they have closed a file, if it would otherwise be refused as BUSY or would
 //     keep that file as unfinished.
+//
+// Such an answer waits only for finishes, and a finish only for its mount's saves. So a mount's save is never set aside
+// to ask, and no wait can close a circle.
 
 import (
 	"context"
@@ -278,10 +281,11 @@ func (b *batch) dependsOnCloses(step plan.Step) bool {
 	return b.keepsOpenFiles(step) || emptiesOpenFile(b.draft.Tree, step)
 }
 
-// emptiesOpenFile reports whether a step is a save that empties a file which another is writing.
+// emptiesOpenFile reports whether a step is a Writer's save that empties a file which another is writing.
+// A mount, whose saves settle, has asked before it sends one.
 func emptiesOpenFile(e *namespace.Editor, step plan.Step) bool {
 	patch := step.Op.GetPatch()
-	if patch.GetSave() == nil || !patch.Empties() {
+	if patch.GetSave() == nil || patch.GetSave().GetSettle() || !patch.Empties() {
 		return false
 	}
 	found, err := e.Identify(step.At.Path)

@@ -214,7 +214,8 @@ func (tx transaction) tellSuccessor(op *api.Patch, successor namespace.Found, ap
 // saveToTrash makes a save to its home, or else to the writer's own file, and puts that in the trash.
 // Other has the file's id, and the file that has replaced it, if any.
 func (tx transaction) saveToTrash(index int, op *api.Patch, other namespace.Found) (*api.Patched, error) {
-	changes := len(op.GetEdits()) > 0 || (op.GetSave().GetSent().GetNumber() != 0 && len(op.GetMetadata().Fields()) > 0)
+	describes := len(op.GetMetadata().Fields()) > 0 || op.GetSave().GetPartial()
+	changes := len(op.GetEdits()) > 0 || (op.GetSave().GetSent().GetNumber() != 0 && describes)
 	onlyAnnounces := !changes && op.GetSave().GetStage() == api.Save_WRITING
 	if mayBeRestored := other.Entry == nil && op.GetSave().GetSent() != nil; onlyAnnounces && !mayBeRestored {
 		return &api.Patched{Result: api.Save_DISPLACED}, nil
@@ -241,10 +242,19 @@ func (tx transaction) saveToTrash(index int, op *api.Patch, other namespace.Foun
 	if err != nil {
 		return nil, err
 	}
+	save := tx.saveOwnFile
 	if s.isHome() {
-		return tx.saveAtHome(index, op, s, place)
+		save = tx.saveAtHome
 	}
-	return tx.saveOwnFile(index, op, s, place)
+	patched, err := save(index, op, s, place)
+	if err != nil || other.Entry == nil || !namespace.LeavesGap(op, s.file) {
+		return patched, err
+	}
+	effect, err := tx.tree.ExpectSize(op, patched.GetSize()) // The writer may be a rank, whose part the successor lacks.
+	if err != nil {
+		return nil, err
+	}
+	return patched, tx.record(effect)
 }
 
 // trashPlace says what item a save is to make.

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -22,6 +23,15 @@ type content struct {
 	writing map[*pen]*session // These have it open, each under a session or none.
 	holes   []bool            // It has displaced a live writer, unless this is nil. Each byte then says whether it is a hole.
 	tainted bool              // It has a dead writer that never opened it.
+	// It may have a mark for holes, or one for a size, by records that the model lacks. The mount's stories cover those.
+	mayMindHoles bool
+	mayExpect    int
+}
+
+// admits reports whether the file may be in a state.
+func (c *content) admits(unfinished bool) bool {
+	mayLack := (c.mayMindHoles && strings.Contains(c.data, "\x00")) || (c.data != "" && len(c.data) < c.mayExpect)
+	return unfinished == c.unfinished() || (unfinished && mayLack)
 }
 
 func (c *content) unfinished() bool {
@@ -32,7 +42,9 @@ func (c *content) unfinished() bool {
 func (c *content) copyFor(own *pen) *content {
 	others := maps.Clone(c.writing)
 	delete(others, own)
-	return &content{data: c.data, holes: slices.Clone(c.holes), writing: map[*pen]*session{}, tainted: c.tainted || len(others) > 0}
+	file := *c
+	file.holes, file.writing, file.tainted = slices.Clone(c.holes), map[*pen]*session{}, c.tainted || len(others) > 0
+	return &file
 }
 
 // busy reports whether it has a live writer.
@@ -41,7 +53,7 @@ func (c *content) busy() bool {
 }
 
 func (c *content) finishDead() {
-	c.tainted, c.holes = false, nil
+	c.tainted, c.holes, c.mayMindHoles, c.mayExpect = false, nil, false, 0
 	maps.DeleteFunc(c.writing, func(_ *pen, s *session) bool { return !s.live() })
 }
 
@@ -199,6 +211,9 @@ func displace(st step, p *pen) step {
 	}
 	item.edit(patch.GetEdits())
 	item.tainted = item.tainted || writing || patch.GetSave().GetPartial()
+	if edits := patch.GetEdits(); len(edits) > 0 && edits[0].GetOffset() > 0 && p.file.path != "" {
+		p.file.mayExpect = max(p.file.mayExpect, len(item.data))
+	}
 	st.result = api.Save_DISPLACED
 	if item.data != "" && (!writing || len(patch.GetEdits()) > 0) {
 		st.item = item
@@ -215,6 +230,10 @@ func applySave(st step, p *pen, s *session) step {
 		if former.data != "" {
 			st.loser = former
 		}
+		if former.busy() || former.data == "" {
+			file.mayMindHoles = former.mayMindHoles || former.holes != nil
+			file.mayExpect = max(former.mayExpect, min(strings.Count(former.data, "\x00"), 1)*len(former.data))
+		}
 		for other, session := range former.writing {
 			if (former.holes != nil || (other != p && session != s)) && session.live() {
 				file.holes = []bool{}
@@ -227,7 +246,7 @@ func applySave(st step, p *pen, s *session) step {
 	if save.GetStage() == api.Save_WRITING {
 		file.writing[p] = s
 	}
-	if !file.unfinished() {
+	if !file.unfinished() && file.data != "" {
 		file.holes = nil
 	}
 	p.of, p.base, p.last, st.pen = file.content, file.copyFor(p), st.op, p

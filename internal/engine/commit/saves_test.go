@@ -21,7 +21,7 @@ import (
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
 )
 
-var saveSeeds = flag.Uint64("save-seeds", 1, "how many histories of each kind TestSavesAgreeWithTheModel makes")
+var saveSeeds = flag.Uint64("save-seeds", 2, "how many histories of each kind TestSavesAgreeWithTheModel makes")
 
 // Each round sends one write for each directory, all at once. Some rounds lose their committer on the way.
 func TestSavesAgreeWithTheModel(t *testing.T) {
@@ -185,7 +185,7 @@ func (o *office) checkOutcome(st step, outcome *api.Outcome) {
 	}
 	entry, size := outcome.GetEntry(), uint64(len(p.file.data))
 	if outcome.GetPath() != p.file.path || entry.GetSize() != size || patched.GetSize() != size ||
-		entry.GetUnfinished() != p.file.unfinished() {
+		!p.file.admits(entry.GetUnfinished()) {
 		o.Fatalf("%v gave %v, and left %+v at %s", st.op, outcome, p.file.content, p.file.path)
 	}
 	p.ref = &api.Ref{Id: entry.GetId(), Path: outcome.GetPath(), Version: outcome.GetVersion()}
@@ -222,7 +222,7 @@ func (o *office) checkContent(what string, file *namespace.Entry, want *content)
 		o.must(err)
 		data += x.Data + string(make([]byte, int(x.Size)-len(x.Data))) // A hole has no data.
 	}
-	if data != want.data || file.Unfinished() != want.unfinished() {
+	if data != want.data || !want.admits(file.Unfinished()) {
 		o.Fatalf("%s has %q (unfinished: %v), not %+v", what, data, file.Unfinished(), want)
 	}
 }

@@ -174,7 +174,7 @@ func FuzzReplyCache(f *testing.F) {
 	for _, o := range c.Outcomes {
 		sample.Record(c, o)
 	}
-	snapshot := sample.Snapshot(0)
+	snapshot := sample.Snapshot(0, 0)
 	snapshot.write(block.NewWriter(block.PackID{}, nil))
 	f.Add(snapshot.index.append(nil))
 	f.Add(append(snapshot.fresh[0].data, 0))
@@ -191,7 +191,7 @@ func FuzzReplyCache(f *testing.F) {
 		o := c.Outcomes[0]
 		replyCache.Recall("", &api.Write{Client: o.Client[:], Sequence: o.Sequence, Awaited: o.Awaited})
 		replyCache.Record(c, o)
-		for _, w := range replyCache.Snapshot(0).fresh {
+		for _, w := range replyCache.Snapshot(0, 0).fresh {
 			if _, err := decodeSegment(string(append(w.data, 0))); err != nil {
 				t.Error(err)
 			}

@@ -125,12 +125,26 @@ func (l Log) Open(ctx context.Context, s *State, number uint64, near *Version, d
 		return l.Open(ctx, s, number, nil, "/") // The replay must build their sources too.
 	}
 	commits, partial := narrow(commits, dir)
+	if l.Admit != nil {
+		if err := l.Admit(mostWeightOf(commits)); err != nil {
+			return nil, err
+		}
+	}
 	opened, err := l.advance(ctx, l.BlockStore.Scan(ctx, scanTimeout), start, commits, replayOptions{pastDamage: true})
 	if err != nil {
 		return nil, err
 	}
 	opened.Partial = partial
 	return new(opened.Version), nil
+}
+
+// mostWeightOf returns about the most that a replay of some commits keeps alive. Each change may copy a leaf of its own.
+func mostWeightOf(commits []*Commit) (weight int) {
+	const perLeaf = 32 << 10
+	for _, c := range commits {
+		weight += c.Weight() + perLeaf*len(c.Changes)
+	}
+	return weight
 }
 
 // PublishedAt is NumberAt, but passes over the versions that were delayed at that time. It is given the root's delay.

@@ -22,6 +22,8 @@ const parallelReads = 512
 type Log struct {
 	BlockStore *blockstore.Store
 	Skims      *Skims // It may be nil.
+	// Admit, if it is set, is told about the most memory that Open's replay will take. An error keeps that from beginning.
+	Admit func(weight int) error
 }
 
 // Commit returns one commit that is known to be stored. Its hash may be unknown.

@@ -46,7 +46,7 @@ func (r *replyRig) apply(who string, w *api.Write, refusal *api.Error) uint64 {
 func (r *replyRig) checkpoint() (written int) {
 	r.version++
 	w := block.NewWriter(block.PackID{Number: r.version, Kind: block.Catalog}, r.blocks.Store)
-	r.index, written = r.Snapshot(r.nowMs).write(w)
+	r.index, written = r.Snapshot(r.nowMs, 0).write(w)
 	w.Flush()
 	r.tail = nil
 	return written

@@ -16,6 +16,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/block"
@@ -137,9 +138,9 @@ type segmentWriter struct {
 	who  string
 }
 
-// Snapshot forgets what is too old at this time, and encodes the answers that no segment has.
-func (r *ReplyCache) Snapshot(nowMs int64) *ReplySnapshot {
-	beforeMs := nowMs - r.limits.Age.Milliseconds()
+// Snapshot forgets what is too old at this time, not counting an outage, and encodes the answers that no segment has.
+func (r *ReplyCache) Snapshot(nowMs int64, outage time.Duration) *ReplySnapshot {
+	beforeMs := nowMs - r.limits.Age.Milliseconds() - outage.Milliseconds()
 	r.expire(beforeMs)
 	r.retireSegments(beforeMs)
 

@@ -17,6 +17,8 @@ type Version struct {
 	Root    *namespace.Entry
 	Base    uint64 // the checkpoint that it was built on; what changed since is in memory
 	Changes int    // how many those are
+	// TailWeight is about the memory that the commits since Base take, with the nodes that they have made dirty.
+	TailWeight int
 	// Partial says that it is right only for the directory that it was opened for.
 	Partial bool
 	// Scope is all that may be read of it. The directories that lead there are right but for their entries and totals.
@@ -36,8 +38,7 @@ type State struct {
 	Catalog      catalog.Tree
 	CatalogSince uint64      // that of the checkpoint Base
 	Checkpoint   *Checkpoint // the newest, which may be newer than Base: see Log.Reload
-	TailWeight   int         // This is about the memory that the commits since Base take, with the nodes that they have made dirty.
-	TailCommits  int         // This is how many those commits are.
+	TailCommits  int         // This is how many commits there are since Base.
 	tail         *link
 }
 

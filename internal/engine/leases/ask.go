@@ -63,8 +63,25 @@ func widen(q, other *api.Question) {
 // inbox is the unanswered questions of one client.
 type inbox struct {
 	questions map[uint64]*question
-	unsent    *question     // All who ask before the next notice share this one.
-	silent    time.Duration // The client has not polled for so long while it was asked. It may have written.
+	unsent    [topics]*question // All who ask about one topic before the next notice share a question.
+	silent    time.Duration     // The client has not polled for so long while it was asked. It may have written.
+}
+
+// topic is what an answer waits for. The release of a lock waits for its client's writes, and a write may be waiting for
+// an answer about writers. So if the two topics shared a question, two clients could wait for each other.
+type topic int
+
+const (
+	aboutWriters topic = iota
+	aboutLocks
+	topics
+)
+
+func topicOf(q *api.Question) topic {
+	if len(q.GetClaims()) > 0 {
+		return aboutLocks
+	}
+	return aboutWriters
 }
 
 type question struct {
@@ -117,16 +134,18 @@ func (t *Table) ask(client string, about *api.Question) *question {
 		t.inboxes[client] = in
 		t.silence.watch(client)
 	}
-	if in.unsent == nil {
-		in.unsent = &question{Question: &api.Question{Id: rand.Uint64()}, made: time.Now(), done: make(chan struct{})}
-		in.questions[in.unsent.GetId()] = in.unsent
+	q := in.unsent[topicOf(about)]
+	if q == nil {
+		q = &question{Question: &api.Question{Id: rand.Uint64()}, made: time.Now(), done: make(chan struct{})}
+		in.unsent[topicOf(about)] = q
+		in.questions[q.GetId()] = q
 		if h := t.byClient[client]; h != nil {
-			t.give(h, &order{question: in.unsent.Question})
+			t.give(h, &order{question: q.Question})
 		}
 		t.startTicks()
 	}
-	widen(in.unsent.Question, about)
-	return in.unsent
+	widen(q.Question, about)
+	return q
 }
 
 // passQuestions gives a new holder what its client has yet to answer.
@@ -143,7 +162,7 @@ func (t *Table) passQuestions(h *holder) {
 // sealQuestions is for a notice that takes a client's questions along.
 func (t *Table) sealQuestions(client string) {
 	if in := t.inboxes[client]; in != nil {
-		in.unsent = nil
+		clear(in.unsent[:])
 	}
 }
 
@@ -168,8 +187,8 @@ func (t *Table) settle(client string, q *question, failure *api.Error) {
 	close(q.done)
 	in := t.inboxes[client]
 	delete(in.questions, q.GetId())
-	if in.unsent == q {
-		in.unsent = nil
+	if topic := topicOf(q.Question); in.unsent[topic] == q {
+		in.unsent[topic] = nil
 	}
 	if len(in.questions) == 0 {
 		delete(t.inboxes, client)

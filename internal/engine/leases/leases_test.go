@@ -561,3 +561,62 @@ func TestAMoveUnderThousandsOfHolders(t *testing.T) {
 		measure("one dead", longest+time.Second, func() { w.mounts[0].cut.Store(true) })
 	})
 }
+
+// The release of a lock may wait for a write that waits for an answer about writers.
+func TestAQuestionAboutWritersIsNotJoinedToOneAboutLocks(t *testing.T) {
+	simulate(t, fakestore.Calm(), func(w *world) {
+		released := make(chan struct{})
+		m := w.mount(lease.Options{Asked: func(_ context.Context, q *api.Question) {
+			if len(q.GetClaims()) > 0 {
+				<-released
+			}
+		}})
+		m.warm("/a")
+		m.delay.Store(int64(200 * time.Millisecond))
+		ask := func(q *api.Question) (answered chan struct{}) {
+			answered = make(chan struct{})
+			req := &commit.Request{Questions: []*commit.ClientQuestion{{Client: m.client, Question: q}}}
+			w.committer().Committer.Submit(req, func(*api.Outcome) { close(answered) })
+			return answered
+		}
+		ask(&api.Question{All: true}) // This ends the poll, so the next two wait for one notice.
+		time.Sleep(50 * time.Millisecond)
+		ofLocks, ofWriters := ask(&api.Question{Claims: []uint64{1}}), ask(&api.Question{All: true})
+		select {
+		case <-ofWriters:
+		case <-ofLocks:
+			w.Error("the question about a lock has ended without an answer")
+		case <-time.After(5 * time.Second):
+			w.Error("the question about writers waits for a lock")
+		}
+		close(released)
+	})
+}
+
+// A mount's finish waits for its saves, so a save that waited for another mount's finish could close a circle.
+func TestOnlyAWritersEmptyingHasTheOtherWritersAsked(t *testing.T) {
+	for name, ofMount := range map[string]bool{"a Writer": false, "a mount": true} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, fakestore.Calm(), func(w *world) {
+				var asked atomic.Bool
+				m := w.mount(lease.Options{Asked: func(context.Context, *api.Question) { asked.Store(true) }})
+				m.warm("/a")
+				send := func(save *api.Save, edits ...*api.Edit) {
+					patch := &api.Patch{Path: "/f", Save: save, Edits: edits}
+					if refusal := w.send(committest.WriteOf(&api.Op{Op: &api.Op_Patch{Patch: patch}})).GetError(); refusal != nil {
+						w.Fatal(refusal)
+					}
+				}
+				send(&api.Save{Writer: 1, Number: 1, Lease: m.claimLease()})
+				emptying := &api.Save{Writer: 2, Number: 1, Stage: api.Save_FINISHED}
+				if ofMount {
+					emptying.Settle, emptying.Sent = true, new(api.Sent)
+				}
+				send(emptying, &api.Edit{Content: &api.Edit_Size{}})
+				if asked.Load() == ofMount {
+					w.Errorf("the other writer was asked: %v", asked.Load())
+				}
+			})
+		})
+	}
+}

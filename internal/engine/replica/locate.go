@@ -170,11 +170,14 @@ func (r *Replica) search(ctx context.Context, v *commitlog.Version, from positio
 	return "", nil
 }
 
-// searchOpenFiles finds an entry if it is an unfinished file. Otherwise it fails as STALE.
+// ErrUntraced comes with the STALE of an entry that may only have been moved.
+var ErrUntraced = errors.New("replica: the entry cannot be followed")
+
+// searchOpenFiles finds an entry if it is an unfinished file. Otherwise it fails as STALE, and ErrUntraced.
 func (r *Replica) searchOpenFiles(ctx context.Context, v *commitlog.Version, from position) (string, error) {
 	path, err := namespace.NewReader(r.log.BlockStore.Source(ctx)).FindOpen(v.Root, from.id, maxOpenSearched)
 	if path == "" && err == nil {
-		return "", api.Errorf(api.Code_STALE, from.path, "it left there before the history starts")
+		return "", errors.Join(api.Errorf(api.Code_STALE, from.path, "it left there before the history starts"), ErrUntraced)
 	}
 	return path, err
 }

@@ -45,7 +45,7 @@ type Replica struct {
 	current      atomic.Pointer[commitlog.State]
 	wake         chan struct{}
 	readIndex    readIndex
-	versionCache versionCache
+	versionCache *versionCache
 	locator      *locator
 	decoders     chan struct{}                // It has a slot for each commit that is being decoded for a Feed.
 	missed       commitlog.ID                 // the last target that Run failed to reach
@@ -70,7 +70,7 @@ func New(log commitlog.Log, reg register.Register, logger *slog.Logger) *Replica
 		readIndex:    readIndex{wake: make(chan struct{}, 1)},
 		locator:      newLocator(),
 		decoders:     make(chan struct{}, maxDecoders),
-		versionCache: versionCache{builders: make(chan struct{}, maxBuilders)},
+		versionCache: newVersionCache(defaultVersionBytes),
 	}
 }
 

@@ -3,100 +3,13 @@ package replica
 import (
 	"cmp"
 	"context"
-	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 )
-
-// A version between two checkpoints keeps its changes since the first in memory, so only a few are held.
-var maxPublished = 64 // the newest: a client often comes back for the version that it was just told
-
-const (
-	// Each of those holds the nodes that the next one replaced, and Go's collector
-	// must mark them all. So they may span only this many changes.
-	maxPublishedChanges = 10_000
-	// Of those asked for by number, minOpened are held whatever their size, and more if they are small.
-	minOpened, maxOpened = 4, 64
-	maxOpenedChanges     = 500_000
-	maxBuilders          = 4 // versions being rebuilt at once
-	openedLifetimeMs     = 10_000
-)
-
-// versionCache holds the older versions that are in memory.
-type versionCache struct {
-	builders chan struct{}
-
-	mu     sync.Mutex
-	newest []published // the oldest first
-	opened []opened    // the last used last
-	nowMs  int64       // by the commit log's clock
-}
-
-type opened struct {
-	*commitlog.Version
-	usedMs int64
-}
-
-type published struct {
-	*commitlog.Version
-	changes int // of all versions published up to this one
-}
-
-func (s *versionCache) publish(state *commitlog.State) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	now := published{Version: new(state.Version)}
-	if len(s.newest) > 0 {
-		last := s.newest[len(s.newest)-1]
-		now.changes = last.changes
-		for _, c := range state.Since(max(last.Number, state.Base)) {
-			now.changes += len(c.Changes)
-		}
-	}
-	s.newest, s.nowMs = append(s.newest, now), now.TimeMs
-	for len(s.newest) > maxPublished || now.changes-s.newest[0].changes > maxPublishedChanges {
-		s.newest = slices.Delete(s.newest, 0, 1)
-	}
-	s.opened = slices.DeleteFunc(s.opened, func(o opened) bool { return o.usedMs < s.nowMs-openedLifetimeMs })
-}
-
-func (s *versionCache) keep(v *commitlog.Version) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.opened = slices.DeleteFunc(s.opened, func(o opened) bool { return o.Number == v.Number })
-	s.opened = append(s.opened, opened{v, s.nowMs})
-	changes := 0
-	for _, o := range s.opened {
-		changes += o.Changes
-	}
-	for len(s.opened) > maxOpened || len(s.opened) > minOpened && changes > maxOpenedChanges {
-		changes -= s.opened[0].Changes
-		s.opened = slices.Delete(s.opened, 0, 1)
-	}
-}
-
-// nearest returns the newest version at or before number, built on the newest checkpoint; or nil.
-func (s *versionCache) nearest(number uint64) (best *commitlog.Version) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	consider := func(v *commitlog.Version) {
-		if v.Number <= number && (best == nil || v.Number > best.Number || v.Number == best.Number && v.Base > best.Base) {
-			best = v
-		}
-	}
-	for _, p := range s.newest {
-		consider(p.Version)
-	}
-	for _, o := range s.opened {
-		consider(o.Version)
-	}
-	return best
-}
 
 // Resolve returns the version that at selects.
 func (r *Replica) Resolve(ctx context.Context, at *api.At) (*commitlog.Version, error) {
@@ -224,35 +137,32 @@ func (r *Replica) open(ctx context.Context, s *commitlog.State, number uint64, d
 		}
 		return v
 	}
-	v := nearest()
-	if !usable(v) {
-		select {
-		case r.versionCache.builders <- struct{}{}:
-			defer func() { <-r.versionCache.builders }()
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		}
-		if v = nearest(); !usable(v) {
-			var err error
-			if v, err = r.build(ctx, s, number, v, dir); err != nil {
-				return nil, err
-			}
-		}
-	}
-	if len(v.Scope) > 0 { // It has been trimmed while it was being built.
-		return v, nil
-	}
-	if !v.Partial {
+	if v := nearest(); usable(v) {
 		r.versionCache.keep(v)
+		return within(v, scope), nil
+	}
+	v, err := r.versionCache.rebuild(ctx, func(admit func(int) error) (*commitlog.Version, error) {
+		near := nearest()
+		if usable(near) {
+			return near, nil
+		}
+		return r.build(ctx, s, number, near, dir, admit)
+	})
+	if err != nil || len(v.Scope) > 0 { // It may have been trimmed while it was being built.
+		return v, err
 	}
 	return within(v, scope), nil
 }
 
 // build stops replaying as soon as the log lets go of the version, or it would wait for commits that are gone.
-func (r *Replica) build(ctx context.Context, s *commitlog.State, number uint64, near *commitlog.Version, dir string) (*commitlog.Version, error) {
+func (r *Replica) build(
+	ctx context.Context, s *commitlog.State, number uint64, near *commitlog.Version, dir string, admit func(int) error,
+) (*commitlog.Version, error) {
 	kept, cancel := r.WhileReplayable(ctx, number)
 	defer cancel()
-	v, err := r.log.Open(kept, s, number, near, dir)
+	log := r.log
+	log.Admit = admit
+	v, err := log.Open(kept, s, number, near, dir)
 	if now := r.Current(); err != nil && hasOwnTree(r.log.Catalog(ctx, now), number) {
 		v, err = r.log.Open(ctx, now, number, nil, dir)
 	}

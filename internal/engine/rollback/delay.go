@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/coppicefs/coppice/internal/base/retry"
+	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
@@ -24,7 +25,11 @@ const (
 )
 
 // awaitShown returns once the store should show all that it had taken before the call. It fails if the store cannot be read.
-func awaitShown(ctx context.Context, once objstore.Store) error {
+func awaitShown(ctx context.Context, once objstore.Store, root commitlog.Root) error {
+	if root.OldFormat != 0 { // Servers store nothing in such a tree, not even a probe.
+		retry.Sleep(ctx, assumedDelay)
+		return ctx.Err()
+	}
 	store, began := impatient(objstore.FailWhenFull(once, ""), assumedDelay), time.Now()
 	keys, hidden := make([]string, probes), make([]time.Duration, probes)
 	all, probing := errgroup.WithContext(ctx)

@@ -1,6 +1,7 @@
 package rollback
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,6 +20,10 @@ import (
 const (
 	// The records of so many epochs are asked for by name, and as many that are listed. An epoch that stored nothing has none.
 	maxEpochs = 8
+	// A thorough look asks for so many by name, as a recovery does. An outage of the store can make an empty epoch every few seconds.
+	maxEpochsIfThorough = 1024
+	// maxReads is how many records are asked for at a time.
+	maxReads = 128
 	// maxAhead is how far beyond the root a commit is looked for.
 	maxAhead = 512
 	// maxBehind is how far before the root a commit that changes a file is looked for.
@@ -85,9 +90,9 @@ func impatient(store objstore.Store, timeout time.Duration) objstore.Store {
 type search struct {
 	store objstore.Store
 	root  commitlog.Root
+	reach uint32 // Records are asked for by name across so many epochs.
 	// sequel is the commits that the root's epoch has stored after it, in order.
-	sequel    []*storedCommit
-	sequelErr error // If this is set, there may be more of them.
+	sequel []*storedCommit
 
 	mu    sync.Mutex
 	signs []sign
@@ -99,33 +104,53 @@ func (s *search) note(found sign) {
 	s.signs = append(s.signs, found)
 }
 
-// look finds what has followed a root. A listing may lag, and what comes just after an old root may have
-// been collected. So it both lists and asks by name, and fails only if the store does neither.
-func look(ctx context.Context, store objstore.Store, root commitlog.Root, timeout time.Duration) (*search, error) {
-	s := &search{store: impatient(store, timeout), root: root}
-	listings, byName := []func(context.Context) error{s.listEpochs}, []func(context.Context) error{s.readSequel, s.probeEarlierEpochs}
+// look finds what has followed a root. A listing may lag, and what comes just after an old root may have been collected.
+// So it both lists and asks by name. If it fails, what it has found so far still stands.
+//
+// A look is thorough if nothing but disks stands behind the root. It then asks further, and needs every answer.
+// Any other can do without the listings, and without the commits that lead to the root.
+func look(ctx context.Context, store objstore.Store, root commitlog.Root, timeout time.Duration, thorough bool) (*search, error) {
+	s := &search{store: impatient(store, timeout), root: root, reach: maxEpochs}
+	if thorough {
+		s.reach = maxEpochsIfThorough
+	}
+	var steps errgroup.Group
+	need := func(step func(context.Context) error) { steps.Go(func() error { return step(ctx) }) }
+	try := need
+	if !thorough {
+		try = func(step func(context.Context) error) {
+			steps.Go(func() error {
+				_ = step(ctx)
+				return nil
+			})
+		}
+	}
+	need(s.readSequel)
+	need(s.readRecords)
+	try(s.listEpochs)
+	try(s.probeEarlierEpochs)
 	for _, epoch := range slices.Compact([]commitlog.Epoch{root.Head.Epoch, root.Epoch}) {
-		listings = append(listings, func(ctx context.Context) error { return s.listCommits(ctx, epoch) })
-		byName = append(byName, func(ctx context.Context) error { return s.probeCommits(ctx, epoch, root.Head.Number) })
+		need(func(ctx context.Context) error { return s.probeCommits(ctx, epoch, root.Head.Number) })
+		try(func(ctx context.Context) error { return s.listCommits(ctx, epoch) })
 	}
-	// An old root's epoch may have been raised since, as by a relocation.
-	behind := min(root.Epoch.Number-root.Head.Epoch.Number, maxEpochs)
-	for number := root.Epoch.Number - behind; number < root.Epoch.Number+maxEpochs; number++ {
-		byName = append(byName, func(ctx context.Context) error { return s.readRecord(ctx, number) })
+	return s, steps.Wait()
+}
+
+// readRecords asks by name for the records of the epochs around the root's.
+func (s *search) readRecords(ctx context.Context) error {
+	epoch := s.root.Epoch.Number
+	behind := min(epoch-s.root.Head.Epoch.Number, s.reach) // An old root's epoch may have been raised since, as by a relocation.
+	return forEachEpoch(ctx, epoch-behind, epoch+s.reach, s.readRecord)
+}
+
+// forEachEpoch visits the epochs from first on and before end, many at a time. It begins no more once a visit has failed.
+func forEachEpoch(ctx context.Context, first, end uint32, visit func(context.Context, uint32) error) error {
+	visits, unfailed := errgroup.WithContext(ctx)
+	visits.SetLimit(maxReads)
+	for epoch := first; epoch < end && unfailed.Err() == nil; epoch++ {
+		visits.Go(func() error { return visit(ctx, epoch) })
 	}
-	steps := slices.Concat(listings, byName)
-	failures := make([]error, len(steps))
-	var all sync.WaitGroup
-	for i, step := range steps {
-		all.Go(func() { failures[i] = step(ctx) })
-	}
-	all.Wait()
-	s.sequelErr = failures[len(listings)]
-	unlisted, unnamed := errors.Join(failures[:len(listings)]...), errors.Join(failures[len(listings):]...)
-	if unlisted != nil && unnamed != nil {
-		return nil, failures[slices.IndexFunc(failures, func(err error) bool { return err != nil })]
-	}
-	return s, nil
+	return cmp.Or(visits.Wait(), ctx.Err())
 }
 
 // listEpochs reads the records of the next few epochs that are listed. A commit alone proves nothing: a backup
@@ -211,15 +236,16 @@ func (s *search) probeBefore(ctx context.Context, first *commitlog.Commit) error
 	if parent.Number > 1 {
 		probes.Go(func() error { return earlier.probeCommits(ctx, parent.Epoch, parent.Number) })
 	}
-	for number := parent.Epoch.Number + 1; number < min(first.Epoch.Number, parent.Epoch.Number+maxEpochs); number++ {
-		probes.Go(func() error {
+	probes.Go(func() error {
+		end := min(first.Epoch.Number, parent.Epoch.Number+s.reach)
+		return forEachEpoch(ctx, parent.Epoch.Number+1, end, func(ctx context.Context, number uint32) error {
 			record, err := earlier.getRecord(ctx, number)
 			if record.First == 0 {
 				return err
 			}
 			return earlier.probeCommits(ctx, record.Epoch, parent.Number)
 		})
-	}
+	})
 	err := probes.Wait()
 	for _, found := range earlier.signs {
 		found.ended = first.Number

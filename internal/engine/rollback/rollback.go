@@ -8,7 +8,8 @@
 // Invariants:
 //   - A look can only refuse, or send a swing that was due: see sequel.go. No answer rests on what it finds, or fails to find.
 //   - A server stops only on proof: the bucket has shown something that a root which was read afterwards rules out.
-//   - Writes wait for a look that the store has answered. Reads wait for one attempt, so that they go on while the store is down.
+//   - Writes wait for a look that the store has answered in full. So do reads, if nothing but disks stands behind the root.
+//     Otherwise they wait for one attempt, so that they go on while the store is down.
 //   - A stopped server neither swings the root nor deletes, so a restart finds the same proof.
 package rollback
 
@@ -38,7 +39,7 @@ type stage int
 
 const (
 	looking    stage = iota // Reads and writes wait.
-	unanswered              // The store has failed a look. Writes wait for another.
+	unanswered              // The store has failed a look at a root that rests on more than disks. Writes wait for another.
 	passed
 	stopped // This is for good.
 )
@@ -47,7 +48,7 @@ const (
 type verdict struct {
 	lineage  uint64
 	stage    stage
-	waited   bool   // The store's delay has been waited out.
+	waited   bool   // The store's delay has been waited out, so the next look is thorough.
 	failure  error  // This is why the last look failed, if it did.
 	evidence string // This is why the stage is stopped.
 	replaced chan struct{}
@@ -125,10 +126,8 @@ func (g *Guard) check(ctx context.Context, v verdict, timeout time.Duration) (ve
 	if now, _ := g.current(); now.lineage != v.lineage {
 		return now, nil
 	}
-	found, err := look(ctx, g.store, root, timeout)
-	if err != nil {
-		return g.failed(v, fmt.Errorf("the bucket cannot be searched for commits that the members' disks lack: %w", err)), ctx.Err()
-	}
+	view, _ := g.register.Watch()
+	found, unseen := look(ctx, g.store, root, timeout, v.waited)
 	root, err = g.readRoot(ctx)
 	if err != nil {
 		return v, err
@@ -140,22 +139,20 @@ func (g *Guard) check(ctx context.Context, v verdict, timeout time.Duration) (ve
 	if evidence != "" && !planted.On(planted.VoteFromOldDisk) {
 		return verdict{stage: stopped, evidence: evidence}, nil
 	}
-	// Servers store nothing in a tree of an older format, not even a probe.
-	if view, _ := g.register.Watch(); evidence == "" && view.Unchecked && !v.waited && root.OldFormat == 0 {
-		if err := awaitShown(ctx, g.store); err != nil {
+	if unseen != nil {
+		return g.failed(v, fmt.Errorf("the bucket cannot be searched for commits that the members' disks lack: %w", unseen)), ctx.Err()
+	}
+	if evidence == "" && view.Unchecked && !v.waited {
+		if err := awaitShown(ctx, g.store, root); err != nil {
 			return g.failed(v, fmt.Errorf("the store cannot be asked whether it shows the last commits: %w", err)), ctx.Err()
 		}
 		v.waited, v.failure = true, nil
 		return v, nil
 	}
-	if evidence == "" && root == found.root {
-		err = found.sequelErr
-		if err == nil && len(found.sequel) > 0 {
-			err = g.publish(ctx, root, found.sequel, timeout)
+	if evidence == "" && root == found.root && len(found.sequel) > 0 {
+		if err := g.publish(ctx, root, found.sequel, timeout); err != nil {
+			return g.failed(v, fmt.Errorf("the last commits in the bucket cannot be published: %w", err)), ctx.Err()
 		}
-	}
-	if err != nil {
-		return g.failed(v, fmt.Errorf("the last commits in the bucket cannot be published: %w", err)), ctx.Err()
 	}
 	return verdict{lineage: v.lineage, stage: passed}, nil
 }
@@ -163,7 +160,7 @@ func (g *Guard) check(ctx context.Context, v verdict, timeout time.Duration) (ve
 // failed returns the verdict that follows v if the store has failed.
 func (g *Guard) failed(v verdict, err error) verdict {
 	v.failure = err
-	if g.loaded() {
+	if view, _ := g.register.Watch(); g.loaded() && !view.Unchecked {
 		v.stage = unanswered
 	}
 	return v

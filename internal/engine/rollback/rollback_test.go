@@ -294,18 +294,11 @@ func TestAStartOnDisksWaitsOutTheStoresDelay(t *testing.T) {
 				a.Do("put /later/f")
 				a.Kill()
 				store.SetFaults(faults)
-				start := func(root commitlog.Root) (*rollback.Guard, *holding) {
-					reg := new(holding)
-					reg.view.Store(&register.View{Value: root.Encode(), Lineage: 7, Unchecked: true})
-					g := rollback.NewGuard(store, reg, func() bool { return true })
-					go g.Run(t.Context())
-					return g, reg
-				}
-				if g, _ := start(old); allows(t, g.ForReads()) {
+				if g, _ := startOnDisks(t, store, old); allows(t, g.ForReads()) {
 					t.Errorf("%s, seed %d: the old root is served", name, seed)
 				}
 				value := c.Register.Root().Encode()
-				g, reg := start(c.Register.Root())
+				g, reg := startOnDisks(t, store, c.Register.Root())
 				if err := g.ForWrites().Swap(t.Context(), value, value); err != nil || reg.checked.Load() != 7 {
 					t.Errorf("%s, seed %d: the newest root's swap names lineage %d: %v", name, seed, reg.checked.Load(), err)
 				}
@@ -339,6 +332,69 @@ func TestAnEpochFarBeyondACollectedRootIsFound(t *testing.T) {
 		later.Epoch.Number = 1000
 		committest.At(t, store, later).Lead("a", commit.Options{}).Do("mkdir /later")
 		if g, _ := guard(t, store, old); allows(t, g.ForReads()) {
+			t.Error("the old root is served")
+		}
+	})
+}
+
+// startOnDisks is guard, for a root behind which nothing but disks stands.
+func startOnDisks(t *testing.T, store objstore.Store, root commitlog.Root) (*rollback.Guard, *holding) {
+	reg := new(holding)
+	reg.view.Store(&register.View{Value: root.Encode(), Lineage: 7, Unchecked: true})
+	g := rollback.NewGuard(store, reg, func() bool { return true })
+	go g.Run(t.Context())
+	return g, reg
+}
+
+// failing is a store that fails to read one key.
+type failing struct {
+	objstore.Store
+	key string
+}
+
+func (f failing) Get(ctx context.Context, key string, part objstore.Range) ([]byte, error) {
+	if key == f.key {
+		return nil, errors.New("500")
+	}
+	return f.Store.Get(ctx, key, part)
+}
+
+func TestOldDisksAreNotServedWhateverTheStoreFailsToTell(t *testing.T) {
+	for _, empty := range []uint32{0, 8, 1000} {
+		synctest.Test(t, func(t *testing.T) {
+			store := fakestore.NewInProcess(fakestore.Calm(), 1)
+			old := commitlog.NewRoot()
+			later := old
+			later.Epoch.Number += empty
+			c := committest.At(t, store, later)
+			a := c.Lead("a", commit.Options{})
+			a.Do("mkdir /later")
+			a.Kill()
+			record := old.Tree.EpochRecord(c.Register.Root().Epoch.Number)
+			for name, store := range map[string]objstore.Store{
+				"listings lag":                   unlisted{store, nil},
+				"listings lag, and a read fails": failing{unlisted{store, nil}, record},
+				"listings fail":                  unlisted{fakestore.NewInProcess(fakestore.Calm(), 1), errors.New("500")},
+				"the store is down":              fakestore.NewInProcess(fakestore.Calm().WithOutage(), 1),
+			} {
+				if g, _ := startOnDisks(t, store, old); allows(t, g.ForReads()) {
+					t.Errorf("%s: the old root is served behind %d empty epochs", name, empty)
+				}
+			}
+		})
+	}
+}
+
+func TestATreeThatAwaitsAnUpgradeWaitsOutTheStoresDelayToo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := fakestore.NewInProcess(fakestore.Calm().WithHidden(10*time.Second), 1)
+		c := committest.New(t, store)
+		old := c.Register.Root()
+		old.OldFormat = commitlog.Format - 1
+		a := c.Lead("a", commit.Options{})
+		a.Do("mkdir /later")
+		a.Kill()
+		if g, _ := startOnDisks(t, unlisted{store, nil}, old); allows(t, g.ForReads()) {
 			t.Error("the old root is served")
 		}
 	})

@@ -35,7 +35,7 @@ type storedCommit struct {
 	pack []byte
 }
 
-// readSequel sets s.sequel.
+// readSequel sets s.sequel. If it fails, there may be more.
 func (s *search) readSequel(ctx context.Context) error {
 	root := s.root
 	if root.OldFormat != 0 {

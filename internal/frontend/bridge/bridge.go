@@ -13,6 +13,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -49,6 +50,7 @@ func Serve(ctx context.Context, socket *os.File, config client.Config) error {
 			_ = c.Close()
 		}
 	}()
+	serving.Go(func() { _, _ = b.connect(ctx) }) // Only a client that is connected hears of new members.
 	for {
 		conn, err := accept(control)
 		if errors.Is(err, io.EOF) || ctx.Err() != nil {
@@ -105,7 +107,7 @@ func (b *bridge) serve(ctx context.Context, conn net.Conn) {
 		ch.midStream = first.More
 		c := &call{bridge: b, channel: ch, request: first, ctx: ctx}
 		result, err := c.run()
-		if ch.replyWith(c.aclWarning(), result, err) != nil || ch.midStream {
+		if ch.replyWith(c.aclWarning(), result, c.explain(err)) != nil || ch.midStream {
 			return
 		}
 	}
@@ -122,6 +124,8 @@ type call struct {
 	newFile client.Metadata
 	// progress is that of the call's copies to and from the local disk.
 	progress mirror.Progress
+	// made is that of the call's transaction, once its step is being added.
+	made madeDirectories
 }
 
 var handlers = map[string]func(*call) (any, error){
@@ -154,6 +158,14 @@ func (c *call) run() (_ any, err error) {
 		return c.change(func(tx *client.Tx) { step(c, tx) })
 	}
 	return nil, api.Errorf(api.Code_INVALID, "", "there is no call %q", c.Op)
+}
+
+// explain tells a missing version from a missing path. Readers of chunked arrays take the latter for a chunk of zeros.
+func (c *call) explain(err error) error {
+	if c.At == "" || !errors.Is(err, client.ErrNotFound) || strings.HasPrefix(api.AsError(err).GetPath(), "/") {
+		return err
+	}
+	return api.Errorf(api.Code_EXPIRED, "", "%s", api.AsError(err).GetDetail())
 }
 
 func (c *call) view() client.View {

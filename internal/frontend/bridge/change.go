@@ -6,15 +6,15 @@ import (
 	"context"
 	"crypto/rand"
 	"io"
-	"path"
+	"strings"
 	"sync"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
-	"github.com/coppicefs/coppice/internal/frontend/mirror"
 )
 
-// maxInlined is how many bytes of small files a transaction carries itself. Those that follow are uploaded.
+// maxInlined is how many bytes of small files, with their paths, a transaction carries itself. Those that follow are
+// uploaded. The rest of a write is for their paths.
 const maxInlined = api.MaxWrite / 2
 
 var errEnded = api.Errorf(api.Code_INVALID, "", "the transaction has ended")
@@ -22,24 +22,16 @@ var errEnded = api.Errorf(api.Code_INVALID, "", "the transaction has ended")
 // steps are the changes that are made in the same way alone and in a transaction.
 var steps = map[string]func(*call, *client.Tx){
 	"move": func(c *call, tx *client.Tx) {
-		withParent(tx, c.To).Move(c.path(), string(c.To), client.MoveOptions{Replace: c.Replace})
+		c.withParent(tx, c.To).Move(c.path(), string(c.To), client.MoveOptions{Replace: c.Replace})
 	},
 	"symlink": func(c *call, tx *client.Tx) { tx.Symlink(string(c.To), c.path(), c.putOptions()) },
 	"remove": func(c *call, tx *client.Tx) {
-		tx.Remove(c.path(), client.RemoveOptions{Only: api.Kind_FILE, Seen: c.Seen, Force: c.Force, Listed: c.Version})
+		tx.Remove(c.path(), client.RemoveOptions{Only: api.Kind_FILE, Seen: c.Seen, Force: c.Force, Listed: c.Listed})
 	},
 	"rmdir":   func(c *call, tx *client.Tx) { tx.Remove(c.path(), client.RemoveOptions{Only: api.Kind_DIRECTORY}) },
 	"guard":   func(c *call, tx *client.Tx) { tx.IfUnchanged(c.path(), c.Version) },
-	"anchor":  func(c *call, tx *client.Tx) { tx.IfSame(string(c.Anchor), c.Anchored) },
+	"anchor":  func(c *call, tx *client.Tx) { c.requireAnchor(tx) },
 	"release": func(c *call, tx *client.Tx) { tx.ReleaseVersion(string(c.Name)) },
-}
-
-// withParent has a transaction make the directories that lead to a path. A bad path is left to its own operation.
-func withParent(tx *client.Tx, to name) *client.Tx {
-	if parent := path.Dir(string(to)); parent != "/" && api.CheckPath(string(to)) == nil {
-		tx.Mkdir(parent, client.MkdirOptions{Parents: true, Metadata: mirror.Own(api.Kind_DIRECTORY)})
-	}
-	return tx
 }
 
 // change commits what build makes, or adds it to the call's transaction.
@@ -53,7 +45,11 @@ func (c *call) change(build func(*client.Tx)) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return 0, t.add(build)
+	return 0, t.add(func(tx *client.Tx) {
+		c.made = t.made
+		build(tx)
+		t.made.after(c)
+	})
 }
 
 func (c *call) guard() client.Guarded {
@@ -75,7 +71,11 @@ func (c *call) removeTree() (any, error) {
 		}
 		guard = client.Guarded{Seen: cmp.Or(c.Version, info.Version)} // The caller may have found the path in an earlier version.
 	}
-	return c.change(func(tx *client.Tx) { tx.RemoveAll(c.path(), guard) })
+	remove := &api.Remove{Path: c.path(), Recursive: true, Seen: guard.Seen, Force: guard.Force}
+	if c.Listed != 0 {
+		remove.Look = &api.Look{Version: c.Listed}
+	}
+	return c.change(func(tx *client.Tx) { tx.Add(&api.Op{Op: &api.Op_Remove{Remove: remove}}) })
 }
 
 func (c *call) nameVersion() (any, error) {
@@ -87,13 +87,19 @@ func (c *call) nameVersion() (any, error) {
 
 func (c *call) restore() (any, error) { return c.client.Restore(c.ctx, c.view(), c.path(), c.guard()) }
 
-func (c *call) undelete() (any, error) {
+// maxOmissions bounds the sentences in the answer to an undelete.
+const maxOmissions = 10
+
+func (c *call) undelete() (_ any, err error) {
+	var restored client.Restored
 	if c.Name != "" {
-		restored, err := c.client.RestoreItem(c.ctx, string(c.Name), string(c.To))
-		return []any{restored.Version, 0, len(restored.Shut)}, err
+		restored, err = c.client.RestoreItem(c.ctx, string(c.Name), string(c.To))
+	} else {
+		restored, err = c.client.RestorePath(c.ctx, c.path(), client.RestoreOptions{To: string(c.To)})
 	}
-	restored, err := c.client.RestorePath(c.ctx, c.path(), client.RestoreOptions{To: string(c.To)})
-	return []any{restored.Version, len(restored.Left) + restored.Older.Items, len(restored.Shut)}, err
+	omissions := restored.Omissions()
+	omitted := strings.Join(omissions[:min(len(omissions), maxOmissions)], "; ")
+	return []any{restored.Version, len(restored.Left) + restored.Older.Items + restored.Others, len(restored.Shut), omitted}, err
 }
 
 // transaction gathers changes from any number of channels.
@@ -104,13 +110,14 @@ type transaction struct {
 	mu      sync.Mutex
 	tx      *client.Tx // It is nil once no more may be added.
 	inlined int
+	made    madeDirectories
 }
 
 // begin answers with the id of a new transaction. The next frame commits that.
 func (c *call) begin() (any, error) {
 	ctx, end := context.WithCancel(context.WithoutCancel(c.ctx))
 	defer end()
-	t := &transaction{ctx: ctx, outcome: errEnded, tx: c.client.Begin()}
+	t := &transaction{ctx: ctx, outcome: errEnded, tx: c.client.Begin(), made: madeDirectories{}}
 	id := rand.Text() // One that a forked process has inherited then matches none in its own bridge.
 	c.transactions.Store(id, t)
 	defer c.transactions.Delete(id)
@@ -165,13 +172,13 @@ func (t *transaction) add(build func(*client.Tx)) error {
 }
 
 // reserve reports whether a body of this size may travel in the transaction, and if so counts it.
-func (t *transaction) reserve(size int) bool {
+func (t *transaction) reserve(path string, size int) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if size > api.MaxInline || t.inlined+size > maxInlined {
+	if size > api.MaxInline || t.inlined+len(path)+size > maxInlined {
 		return false
 	}
-	t.inlined += size
+	t.inlined += len(path) + size
 	return true
 }
 
@@ -181,12 +188,16 @@ func (t *transaction) put(c *client.Client, path string, content io.Reader, o cl
 	if err != nil {
 		return err
 	}
-	if t.reserve(len(head)) {
-		return t.add(func(tx *client.Tx) { tx.Put(path, head, o) })
+	options := func() client.PutOptions {
+		o.Parents = t.made.needsParent(path)
+		return o
+	}
+	if t.reserve(path, len(head)) {
+		return t.add(func(tx *client.Tx) { tx.Put(path, head, options()) })
 	}
 	added := make(chan error, 2)
 	hold := func(lease *client.WriteLease, chunks []*client.Chunk) error {
-		if err := t.add(func(tx *client.Tx) { tx.PutChunks(path, lease, chunks, o) }); err != nil {
+		if err := t.add(func(tx *client.Tx) { tx.PutChunks(path, lease, chunks, options()) }); err != nil {
 			return err
 		}
 		added <- nil

@@ -3,6 +3,7 @@ package bridge
 import (
 	"bufio"
 	"context"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"io"
@@ -32,6 +33,14 @@ func (n *name) UnmarshalText(text []byte) error {
 	return err
 }
 
+// entryID is in hexadecimal in JSON.
+type entryID []byte
+
+func (id *entryID) UnmarshalText(text []byte) (err error) {
+	*id, err = hex.DecodeString(string(text))
+	return err
+}
+
 // request is a frame from the parent. It has the arguments of all calls.
 type request struct {
 	Op                 string
@@ -39,6 +48,7 @@ type request struct {
 	Local              name   // This is the local file or directory that is copied from or to.
 	Tx                 string // A change joins this transaction; with none it is committed at once.
 	Version            uint64
+	Listed             uint64 // A removal takes nothing that has been moved there since this version.
 	Seen               *uint64
 	Umask              uint32
 	Limit              int
@@ -47,9 +57,10 @@ type request struct {
 
 	Replace, Force, Parents, Recursive, Shallow, Unfinished bool
 
-	// A write with an Anchor needs the directory that was at that path in the version Anchored.
+	// A write with an Anchor needs the directory that was at that path in the version Anchored, or the entry with AnchorID.
 	Anchor   name
 	Anchored uint64
+	AnchorID entryID
 
 	Length  int
 	Follows bool // The file goes to the directory that its path leads to now, wherever that is by the end.

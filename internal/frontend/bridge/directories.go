@@ -27,7 +27,7 @@ func (c *call) mkdir() (_ any, err error) {
 	}
 	return c.change(func(tx *client.Tx) {
 		if c.Parents && !c.Replace || c.To != "" {
-			withParent(tx, c.Path)
+			c.withParent(tx, c.Path)
 		}
 		tx.Mkdir(c.path(), client.MkdirOptions{Parents: c.Replace, Metadata: metadata})
 	})
@@ -63,7 +63,7 @@ func (c *call) copy() (any, error) {
 		for _, parent := range slices.Backward(parents) {
 			parent(tx)
 		}
-		withParent(tx, c.To).Copy(c.path(), string(c.To), client.CopyOptions{From: c.view(), Replace: c.Replace})
+		c.withParent(tx, c.To).Copy(c.path(), string(c.To), client.CopyOptions{From: c.view(), Replace: c.Replace})
 	})
 }
 

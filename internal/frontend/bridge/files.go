@@ -22,13 +22,16 @@ const (
 	manyLeast = manyBytes / api.MaxInFlight
 )
 
-// read sends a range of a file. Its ends count as those of a slice do in Python.
+// read sends a file's version, and then a range of it. Its ends count as those of a slice do in Python.
 func (c *call) read() (any, error) {
 	f, err := c.view().Open(c.ctx, c.path())
 	if err != nil {
 		return nil, err
 	}
 	defer f.Close()
+	if err := c.send(answer{Result: f.Info().Version, More: true}, nil); err != nil {
+		return nil, err
+	}
 	within := func(offset int64) int64 {
 		if offset < 0 {
 			return max(0, f.Size()+offset)
@@ -65,7 +68,7 @@ func (c *call) edit() (any, error) {
 			return nil, err
 		}
 	}
-	w, err := c.client.OpenWriter(c.ctx, c.path(), client.WriterOptions{Create: c.Parents})
+	w, err := c.client.OpenWriter(c.ctx, c.path(), client.WriterOptions{Create: c.Parents, Together: true})
 	if err != nil {
 		return nil, err
 	}

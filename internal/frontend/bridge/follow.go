@@ -35,9 +35,12 @@ func (c *call) putAnchored(r *request, content io.Reader, o client.PutOptions) (
 		return c.client.PutFrom(c.ctx, string(r.Path), content, o)
 	}
 	return c.stage(content, func(put putter) (uint64, error) {
-		tx := c.client.Begin().IfSame(string(r.Anchor), r.Anchored)
-		return put(tx, string(r.Path), o).Commit(c.ctx)
+		return put(r.requireAnchor(c.client.Begin()), string(r.Path), o).Commit(c.ctx)
 	})
+}
+
+func (r *request) requireAnchor(tx *client.Tx) *client.Tx {
+	return tx.Add(&api.Op{Op: &api.Op_Guard{Guard: &api.Guard{Path: string(r.Anchor), Seen: r.Anchored, Id: r.AnchorID}}})
 }
 
 // A putter adds the making of a file to a transaction.

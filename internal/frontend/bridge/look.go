@@ -67,10 +67,14 @@ func (c *call) usage() (any, error) {
 	return usage.Bytes, err
 }
 
+// list leaves out the parts of tasks and uploads even if it is not recursive, since fsspec walks by such listings.
 func (c *call) list() (any, error) {
 	pages := c.view().Pages(c.ctx, c.path(), client.ListOptions{Recursive: c.Recursive})
 	return sendPages(c, pages, func(page *client.Page) (items []any) {
 		for _, e := range page.GetEntries() {
+			if api.InStage(e.GetName()) || api.InUpload(e.GetName()) {
+				continue
+			}
 			items = append(items, entryOf(api.Join(c.path(), e.GetName()), e, page.GetVersion()))
 		}
 		return items
@@ -150,7 +154,7 @@ func (c *call) pin() (any, error) {
 
 // hold is pin for reads that are mostly brief. See client.View.Hold.
 func (c *call) hold() (any, error) {
-	version, err := c.client.Version(c.ctx)
+	version, err := c.view().Version(c.ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -58,6 +58,10 @@ func TestBrowserRestoresAsPeopleDo(t *testing.T) {
 	b.do(chromedp.Click(chromedp.CSS(".restore summary")), chromedp.SendKeys(chromedp.CSS("details[open] [name=to]"), "/back/"))
 	b.click("details[open] button", 200)
 	b.sees("1 file and 0 directories")
+	b.lists("/projects/liver/run/earlier")
+
+	b.must(b.tree.RemoveAll(t.Context(), "/back", client.Guarded{Force: true}))
+	b.act("tr", "restore", 200)
 	if text := b.text(); !strings.Contains(text, "/back is back") || strings.Contains(text, "Other items") {
 		t.Errorf("a whole restore reads as\n%s", text)
 	}

@@ -50,11 +50,13 @@ func diff(v *visit) error {
 }
 
 // descendToNames takes the visit down to the directory that some names keep, and reports whether there is one beneath it.
+// A page that was given no path is at just one of a token's homes, so from there it goes to the others too.
 func (v *visit) descendToNames(asked ...string) (descended bool) {
+	atHome := v.path() == v.session.rights().home()
 	for _, name := range v.namesBeside() {
-		if slices.Contains(asked, name.GetName()) && api.Within(name.GetPath(), v.path()) {
+		if slices.Contains(asked, name.GetName()) && (atHome || api.Within(name.GetPath(), v.path())) {
 			v.query.Set("path", name.GetPath())
-			descended = true
+			descended, atHome = true, false
 		}
 	}
 	return descended
@@ -97,7 +99,7 @@ type newestPage[T row] struct {
 	Partial bool // not all was searched
 }
 
-func newest[T row](v *visit, name string, rows iter.Seq2[T, error], text func(T) string) error {
+func newest[T row](v *visit, rows iter.Seq2[T, error], text func(T) string) (newestPage[T], error) {
 	page, scanned := newestPage[T]{Filter: v.query.Get("filter")}, 0
 	trim := func() {
 		slices.SortStableFunc(page.Rows, func(a, b T) int { return cmp.Compare(b.GetTimeMs(), a.GetTimeMs()) })
@@ -105,7 +107,7 @@ func newest[T row](v *visit, name string, rows iter.Seq2[T, error], text func(T)
 	}
 	for r, err := range rows {
 		if err != nil {
-			return err
+			return page, err
 		}
 		if scanned++; scanned > maxScan {
 			page.Partial = true
@@ -119,11 +121,15 @@ func newest[T row](v *visit, name string, rows iter.Seq2[T, error], text func(T)
 		}
 	}
 	trim()
-	return v.render(name, page)
+	return page, nil
 }
 
 func versions(v *visit) error {
-	return newest(v, "versions", v.client.ReadableVersions(v.ctx), (*client.NamedVersion).GetName)
+	page, err := newest(v, v.client.ReadableVersions(v.ctx), (*client.NamedVersion).GetName)
+	if err != nil {
+		return err
+	}
+	return v.render("versions", page)
 }
 
 // nameVersion names the directory that was typed, or else the visited one.

@@ -29,7 +29,7 @@ type session struct {
 	home      string // the path that its pages are under
 	config    client.Config
 	expiry    *time.Timer
-	notice    atomic.Pointer[string]  // for the next page
+	notice    atomic.Pointer[notice]  // for the next page
 	refusal   atomic.Pointer[refusal] // This is the last change that a guard has stopped.
 	grants    atomic.Pointer[rights]  // This is set with the client. A token's rights never change.
 

@@ -37,10 +37,11 @@ type visit struct {
 
 // frame is what every page's template gets.
 type frame struct {
-	Name, Who, Proof, Notice string
-	Path, At                 string // as they were asked for
-	May                      rights
-	Page                     any
+	Name, Who, Proof string
+	Notice           *notice
+	Path, At         string // as they were asked for
+	May              rights
+	Page             any
 }
 
 // Title names the page in a browser's tab.
@@ -114,15 +115,25 @@ func (v *visit) render(name string, page any) error {
 
 func (v *visit) frame(name string, page any) frame {
 	f := frame{Name: name, Who: v.session.who(), Proof: v.session.proof, Path: v.path(), At: v.query.Get("at"), May: v.session.rights(), Page: page}
-	if notice := v.session.notice.Swap(nil); notice != nil {
-		f.Notice = *notice
-	}
+	f.Notice = v.session.notice.Swap(nil)
 	return f
+}
+
+// notice tells of a change.
+type notice struct {
+	Text string
+	Left []string // This is what the change has left undone.
+	From string   // If it is set, the trash may have more from this path.
 }
 
 // done ends a change: the next page tells of it, and a reload does not repeat it.
 func (v *visit) done(next, format string, args ...any) error {
-	v.session.notice.Store(new(fmt.Sprintf(format, args...)))
+	return v.tell(next, notice{Text: fmt.Sprintf(format, args...)})
+}
+
+// tell is done, for any notice.
+func (v *visit) tell(next string, said notice) error {
+	v.session.notice.Store(&said)
 	http.Redirect(v.w, v.r, v.session.home+next, http.StatusSeeOther)
 	return nil
 }
@@ -193,7 +204,8 @@ func (v *visit) fail(err error) {
 		page.Back = "versions"
 	}
 	if page.Back == "trash" && code == client.ErrExists {
-		page.Hint = `The item is still in the trash. To restore it beside what is there, fill in "To" with a new path.`
+		page.Hint = `The item is still in the trash. To restore it beside what is there, fill in "To" with a new path.
+To join it to what is there, filter the trash by its path, and undo the last delete.`
 	}
 	write(v.w, statusOf(err), "failure", v.frame("failure", page))
 }

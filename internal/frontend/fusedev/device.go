@@ -6,6 +6,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 	"unsafe"
@@ -63,6 +64,7 @@ type Device struct {
 	disabled uint64 // These capabilities are not to be used.
 	atOnce   atOnce
 	pause    pause
+	probed   atomic.Bool // See probe.go.
 
 	requests chan request
 	idle     chan struct{} // It has a slot for each worker that waits.
@@ -219,6 +221,7 @@ func (d *Device) answer(r request, out []byte) {
 		defer buffers.Put(large)
 		out = large[:]
 	}
+	d.disguiseRoot(r.bytes)
 	n, _ := d.protocol.HandleRequest([][]byte{r.bytes}, [][]byte{out})
 	frugal.Moved(len(r.bytes) + n)
 	if n > 0 && !d.withholds(r, out) {

@@ -18,12 +18,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// The library answers for a file of this name and node by itself.
-const (
-	probeName = ".go-fuse-epoll-hack"
-	probeNode = math.MaxUint64
-)
-
 // Mount serves fs at dir in the background, and returns once the mount answers. It does not call fs.Init.
 //
 // Released, unless it is nil, is called for each RELEASE before fs gets that or any later request. It must not wait.
@@ -34,7 +28,7 @@ func Mount(
 	if err != nil {
 		return nil, err
 	}
-	refusePolls(d.dir)
+	d.refusePolls()
 	return d, nil
 }
 
@@ -47,7 +41,7 @@ func MountForOthers(
 		return nil, err
 	}
 	return d, Aside(func() error {
-		refusePolls(d.dir)
+		d.refusePolls()
 		return nil
 	})
 }
@@ -90,7 +84,7 @@ func newDevice(
 ) *Device {
 	_ = unix.SetNonblock(fd, true) // The descriptor is valid.
 	d := &Device{
-		dir: dir, file: os.NewFile(uintptr(fd), "/dev/fuse"), protocol: fuse.NewProtocolServer(fs, o),
+		dir: dir, file: os.NewFile(uintptr(fd), "/dev/fuse"), protocol: fuse.NewProtocolServer(undisguised{fs}, o),
 		disabled: o.DisabledCapabilities, released: released, requests: make(chan request), idle: make(chan struct{}, idleWorkers),
 		gone: make(chan struct{}), done: make(chan struct{}),
 		markers: map[uint64]*marker{}, transfers: map[chan struct{}]transfer{},
@@ -99,17 +93,6 @@ func newDevice(
 	d.raw, _ = d.file.SyscallConn() // So is the file.
 	d.atOnce.start(fs)
 	return d
-}
-
-// refusePolls has the kernel learn that files cannot be polled. Go's runtime polls each file that it opens, without
-// giving up its processor. So a program that used its own mount could be left with none on which to answer.
-func refusePolls(dir string) {
-	fd, err := unix.Open(filepath.Join(dir, probeName), unix.O_RDONLY|unix.O_CLOEXEC, 0)
-	if err != nil {
-		return // This process may not enter the mount, so it will poll nothing there.
-	}
-	_, _ = unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0)
-	_ = unix.Close(fd)
 }
 
 func mountDirectly(dir string, o *fuse.MountOptions, options []string) (int, error) {

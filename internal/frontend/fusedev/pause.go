@@ -107,6 +107,9 @@ func (d *Device) withholds(r request, answer []byte) bool {
 	return true
 }
 
+// Pausing reports whether a wait for a lock that is interrupted now may come again, with the same number.
+func (d *Device) Pausing() bool { return d.pause.holding.Load() }
+
 // Pause returns once no handler runs, and the device is not being read. Unless it fails, call Resume or Leave.
 func (d *Device) Pause(ctx context.Context) (Paused, error) {
 	p := &d.pause
@@ -211,6 +214,7 @@ func Adopt(
 	o := completed(opts)
 	d := newDevice(dir, fd, fs, &o, released)
 	d.serial, d.pause.init, d.pause.held = from.Serial, from.Init, from.Held
+	d.probed.Store(true)
 	d.protocol.HandleRequest([][]byte{from.Init}, [][]byte{make([]byte, headroom)})
 	d.admitAll()
 	go d.serve()

@@ -30,7 +30,15 @@ func (c Cluster) examineFailedSaves() (findings []Finding) {
 
 func failedSavesFinding(report *api.FailedSaves) Finding {
 	var named []string
+	advice := "On that machine, with the mount's token, run 'coppice resave FILE' within five days, or 'coppice resave --drop FILE'."
+	if examples := report.GetExamples(); len(examples) > 0 && examples[0].GetFile() == "" {
+		advice = fmt.Sprintf("Do not stop that machine or kill its mount before you have made room in %s. ", report.GetDirectory()) + advice
+	}
 	for _, save := range report.GetExamples() {
+		if save.GetFile() == "" {
+			named = append(named, save.GetPath()+" only in a mount's memory")
+			continue
+		}
 		named = append(named, fmt.Sprintf("%s in %s", save.GetPath(), path.Join(report.GetDirectory(), save.GetFile())))
 	}
 	if more := report.GetCount() - uint64(len(named)); more > 0 {
@@ -42,6 +50,6 @@ func failedSavesFinding(report *api.FailedSaves) Finding {
 	}
 	return Finding{
 		Problem: fmt.Sprintf("%s holds bytes that could not be saved: %s", machine, strings.Join(named, "; ")),
-		Advice:  "On that machine, with the mount's token, run 'coppice resave FILE' within five days, or 'coppice resave --drop FILE'.",
+		Advice:  advice,
 	}
 }

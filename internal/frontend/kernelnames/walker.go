@@ -21,6 +21,9 @@ const walkerName = "coppice-walker"
 // refreshMark comes before a path whose attributes the kernel is to ask for, through any link.
 const refreshMark = "!"
 
+// writeBackMark comes before a directory whose file system is to write its changed pages back.
+const writeBackMark = ">"
+
 // During init the program runs on its first thread, whose id is that of the process.
 func init() {
 	if len(os.Args) == 1 && os.Args[0] == walkerName {
@@ -45,6 +48,15 @@ func walk(in io.Reader, out io.Writer) {
 			if unix.Statx(unix.AT_FDCWD, link, unix.AT_STATX_FORCE_SYNC, unix.STATX_SIZE, new(unix.Statx_t)) != nil {
 				return
 			}
+			continue
+		}
+		if dir, marked := strings.CutPrefix(path[:len(path)-1], writeBackMark); marked {
+			fd, err := unix.Open(dir, unix.O_RDONLY|unix.O_DIRECTORY, 0)
+			if err != nil {
+				return
+			}
+			_ = unix.Syncfs(fd) // The programs that own the pages hear of a failure.
+			_ = unix.Close(fd)
 			continue
 		}
 		const justLookUp = unix.AT_SYMLINK_NOFOLLOW | unix.AT_NO_AUTOMOUNT | unix.AT_STATX_DONT_SYNC
@@ -91,6 +103,9 @@ func (w walker) walk(paths []string) error {
 
 // Refresh is LookUp, but has the kernel ask for the size of the file that an absolute path leads to.
 func Refresh(ctx context.Context, path string) error { return LookUp(ctx, refreshMark+path) }
+
+// WriteBack is LookUp, but has the kernel write back all that mappings have changed in the mount at an absolute path.
+func WriteBack(ctx context.Context, dir string) error { return LookUp(ctx, writeBackMark+dir) }
 
 // LookUp has a walker of its own look one path up.
 func LookUp(ctx context.Context, path string) error {

@@ -7,7 +7,6 @@ import (
 	"os"
 	"path"
 	"path/filepath"
-	"slices"
 	"strings"
 
 	"github.com/coppicefs/coppice/api"
@@ -58,14 +57,16 @@ func (p pair) sameWithoutBytes() bool {
 // comparison walks a local directory beside a listing. Both are depth first and in order of name.
 type comparison struct {
 	local string
+	up    bool // The local side is the source. What the listing would leave out is then left out of that too.
 	visit func(pair) error
 	next  func() (client.Info, error, bool)
 	ahead client.Info // This is the listing's next entry. It has no Entry at the end.
 }
 
-// walk is View.Walk without the stages of tasks, which hold a part of work that is not published.
-// It works out each entry's PathAttached from that of top, which describes dir.
-func walk(ctx context.Context, view client.View, dir string, top client.Info) iter.Seq2[client.Info, error] {
+// walk is View.Walk without the directories of uploads through S3, which are neither to be copied nor removed.
+// It works out each entry's PathAttached from that of top, which describes dir. Unless holders is nil, it notes there
+// the directories that have an upload beneath them.
+func walk(ctx context.Context, view client.View, dir string, top client.Info, holders map[string]bool) iter.Seq2[client.Info, error] {
 	return func(yield func(client.Info, error) bool) {
 		attached := []uint64{top.PathAttached} // This has an item for each depth, down to the last entry.
 		for info, err := range view.Walk(ctx, dir) {
@@ -73,27 +74,30 @@ func walk(ctx context.Context, view client.View, dir string, top client.Info) it
 			attached = attached[:min(depth, len(attached))]
 			info.PathAttached = max(attached[len(attached)-1], info.GetAttached())
 			attached = append(attached, info.PathAttached)
-			staged := slices.ContainsFunc(strings.Split(info.GetName(), "/"), api.IsStageName)
-			if !staged && !yield(info, err) {
+			if api.InUpload(info.GetName()) {
+				for above := path.Dir(info.Name); holders != nil && above != "."; above = path.Dir(above) {
+					holders[above] = true
+				}
+			} else if !yield(info, err) {
 				return
 			}
 		}
 	}
 }
 
-// compare visits every name of two directories, of which top describes both. It holds neither in memory.
-func compare(ctx context.Context, view client.View, local, tree string, top pair, visit func(pair) error) error {
+// compare visits every name of the two directories. It holds neither in memory. For holders, see walk.
+func (s *syncing) compare(ctx context.Context, holders map[string]bool, visit func(pair) error) error {
 	listing := func(func(client.Info, error) bool) {}
-	if top.tree.IsDir() {
-		listing = walk(ctx, view, tree, top.tree)
+	if s.top.tree.IsDir() {
+		listing = walk(ctx, s.View, s.tree, s.top.tree, holders)
 	}
 	next, stop := iter.Pull2(listing)
 	defer stop()
-	c := &comparison{local: local, visit: visit, next: next}
+	c := &comparison{local: s.local, up: s.up, visit: visit, next: next}
 	if _, err := c.take(); err != nil {
 		return err
 	}
-	if err := c.descend(top); err != nil {
+	if err := c.descend(s.top); err != nil {
 		return err
 	}
 	return c.visitTreeWhile(func(string) bool { return true })
@@ -131,6 +135,9 @@ func (c *comparison) descend(p pair) error {
 		return err
 	}
 	for _, entry := range entries {
+		if c.up && (api.InStage(entry.Name()) || api.InUpload(entry.Name())) {
+			continue
+		}
 		child, err := c.pairOf(path.Join(p.name, entry.Name()), entry)
 		if err != nil {
 			return err

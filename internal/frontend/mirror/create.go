@@ -41,10 +41,10 @@ func makerBeneath(top fs.FileInfo, progress *Progress) maker {
 }
 
 // localMode returns the mode of an entry of the tree as it counts for a local one of a group, in a directory.
-// Whoever copies into a setgid directory asks for its group.
+// Whoever copies into a setgid directory asks for its group, but lets no more users read by that.
 func (u user) localMode(source client.Info, gid uint32, dir fs.FileInfo) uint32 {
 	mode := uint32(source.FileMode().Perm())
-	if isSetgid(dir) && gid == statOf(dir).Gid {
+	if isSetgid(dir) && gid == statOf(dir).Gid && !localmode.Restricts(mode) {
 		return mode
 	}
 	return localmode.InGroup(mode, u.groupOf(source), gid)
@@ -92,6 +92,7 @@ func (m maker) takeOver(out *os.File, old fs.FileInfo, acl []byte, source client
 	if err != nil {
 		return err
 	}
+	m.markGroup(out, gid, source)
 	sameGroup, limit := gid == group || gid == statOf(old).Gid, m.localMode(source, gid, dir)
 	mode := localmode.WithoutACL(permOf(old), acl)
 	if !sameGroup {
@@ -119,9 +120,10 @@ func (m maker) takeOver(out *os.File, old fs.FileInfo, acl []byte, source client
 func (m maker) createNew(source client.Info, dir fs.FileInfo, create func(fs.FileMode) (*os.File, error)) (*os.File, error) {
 	wanted := uint32(source.FileMode().Perm())
 	givesOwner := m.owners && !source.IsDir() && ownerOf(source) != m.uid
-	givesGroup := !isSetgid(dir) && (localmode.GroupMatters(wanted) || givesOwner)
+	passesGroupOn := source.IsDir() && source.Mode&unix.S_ISGID != 0
+	givesGroup := localmode.Restricts(wanted) || !isSetgid(dir) && (localmode.GroupMatters(wanted) || givesOwner || passesGroupOn)
 	if givesGroup { // No member of the wrong group may open it meanwhile.
-		wanted &= 0o700
+		wanted = wanted&0o700 | 0o200
 	}
 	out, err := create(fs.FileMode(wanted))
 	if err != nil {
@@ -138,8 +140,20 @@ func (m maker) createNew(source client.Info, dir fs.FileInfo, create func(fs.Fil
 	if made.IsDir() {
 		mode |= 0o700
 	}
-	if mode != permOf(made) && (givesGroup || m.umask == 0) { // Otherwise a default ACL has taken the umask's place.
-		_ = out.Chmod(narrowed{made, mode}.Mode()) // If the file system refuses, it stays more private.
+	if !givesGroup && m.umask != 0 { // A default ACL may have taken the umask's place.
+		mode = permOf(made)
+	}
+	m.markGroup(out, statOf(made).Gid, source)
+	next := narrowed{FileInfo: made, perm: mode}.Mode()
+	// A sync back leaves a setgid top alone if its copy is not setgid, which is right where the umask has shut that copy.
+	if passesGroupOn && statOf(made).Gid == m.groupOf(source) && source.Mode&^mode&0o055 == 0 {
+		next |= fs.ModeSetgid
+	}
+	if source.IsDir() && source.Mode&unix.S_ISVTX != 0 {
+		next |= fs.ModeSticky
+	}
+	if next != made.Mode() {
+		_ = out.Chmod(next) // If the file system refuses, it stays as it was made.
 	}
 	if givesOwner {
 		_ = out.Chown(int(ownerOf(source)), -1) // The file system may know no such user.

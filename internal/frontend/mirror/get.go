@@ -12,6 +12,7 @@ import (
 	"path"
 	"path/filepath"
 	"strings"
+	"syscall"
 
 	"golang.org/x/sync/errgroup"
 
@@ -38,6 +39,8 @@ type Getter struct {
 	Merge bool
 
 	matches *matches // It is told of each file that is copied from a directory.
+	// mayReplace, if it is set, is asked about what has a file's name, just before the copy takes that.
+	mayReplace func(now fs.FileInfo) bool
 }
 
 func (g Getter) open(ctx context.Context, path string) (*client.File, error) {
@@ -141,6 +144,9 @@ func (g Getter) replace(root *os.Root, name string, info client.Info, create fun
 	temporary := filepath.Join(filepath.Dir(name), partPrefix+rand.Text()[:partLetters])
 	err := create(temporary)
 	if err == nil {
+		err = g.checkOccupant(root, name)
+	}
+	if err == nil {
 		err = root.Rename(temporary, name)
 	}
 	if err != nil {
@@ -149,6 +155,21 @@ func (g Getter) replace(root *os.Root, name string, info client.Info, create fun
 	}
 	g.Progress.done(1, info.Version)
 	return nil
+}
+
+// checkOccupant spares a local file that has come or changed during a fetch. A local disk has no trash.
+func (g Getter) checkOccupant(root *os.Root, name string) error {
+	if g.mayReplace == nil {
+		return nil
+	}
+	now, err := root.Lstat(name)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil
+	case err == nil && !g.mayReplace(now):
+		return errChangedSinceSeen(filepath.Join(root.Name(), name))
+	}
+	return err
 }
 
 // Tree copies a directory as it is at one version, so that local holds what
@@ -187,11 +208,11 @@ func (g Getter) Tree(ctx context.Context, from, local string) error {
 		return err
 	}
 	return g.fetch(ctx, from, local, func(fetch fetcher) error {
-		for info, err := range walk(ctx, view, from, top) {
+		for info, err := range walk(ctx, view, from, top, nil) {
 			if err != nil {
 				return err
 			}
-			if err := fetch(info); err != nil {
+			if err := fetch(info, nil); err != nil {
 				return err
 			}
 		}
@@ -215,12 +236,15 @@ func MakeDirectory(local string, like client.Info) error { return makeTop(local,
 
 // makeTop makes the directory that a copy goes into, unless it exists.
 func makeTop(local string, top client.Info) error {
-	_, err := os.Stat(local)
+	existing, err := os.Stat(local)
+	if err == nil {
+		markTop(local, existing, top)
+	}
 	if !errors.Is(err, fs.ErrNotExist) || local == "" {
 		return err
 	}
 	mode := uint32(top.FileMode().Perm())
-	if !localmode.GroupMatters(mode) {
+	if !localmode.GroupMatters(mode) && top.Mode&(syscall.S_ISGID|syscall.S_ISVTX) == 0 {
 		return os.MkdirAll(local, fs.FileMode(mode|0o700))
 	}
 	dir, name := split(strings.TrimRight(local, "/"))
@@ -238,8 +262,8 @@ func makeTop(local string, top client.Info) error {
 // A selection visits some entries beneath a directory, each after those that hold it.
 type selection func(fetcher) error
 
-// A fetcher copies an entry.
-type fetcher func(client.Info) error
+// A fetcher copies an entry. Without Merge it replaces only the local file that was seen, which may be nil.
+type fetcher func(info client.Info, seen fs.FileInfo) error
 
 // fetch copies the selected entries of a directory. It leaves out those that are unfinished, and then fails with them.
 func (g Getter) fetch(ctx context.Context, from string, local string, each selection) error {
@@ -257,7 +281,7 @@ func (g Getter) fetch(ctx context.Context, from string, local string, each selec
 	group.SetLimit(parallelGets)
 	large := make(chan struct{}, parallelLarge)
 	var left leftOut
-	err = each(func(info client.Info) error {
+	err = each(func(info client.Info, seen fs.FileInfo) error {
 		if info.IsDir() {
 			return m.makeDir(root, info)
 		}
@@ -265,12 +289,16 @@ func (g Getter) fetch(ctx context.Context, from string, local string, each selec
 			left.add(client.UnfinishedError(api.Join(from, info.Name)))
 			return nil
 		}
+		guarded := g
+		if !g.Merge {
+			guarded.mayReplace = func(now fs.FileInfo) bool { return isAsSeen(now, seen) }
+		}
 		group.Go(func() error {
 			if info.Size > largeGet {
 				large <- struct{}{}
 				defer func() { <-large }()
 			}
-			return g.entry(ctx, m, from, info, root)
+			return guarded.entry(ctx, m, from, info, root)
 		})
 		return ctx.Err()
 	})

@@ -7,7 +7,7 @@ import (
 
 func ctimeNs(stat *syscall.Stat_t) int64 { return stat.Ctimespec.Nano() }
 
-func isInMemory(string) bool { return false }
+func timesShowChanges(string) bool { return true }
 
 func isUnfinished(*os.File) bool { return false }
 

@@ -12,10 +12,26 @@ import (
 
 func ctimeNs(stat *syscall.Stat_t) int64 { return stat.Ctim.Nano() }
 
-// isInMemory reports whether a file is on tmpfs. That writes no page back, so a mapping never moves its times again.
-func isInMemory(local string) bool {
+// These file systems are not in Linux itself.
+const (
+	zfsMagic    = 0x2fc12fc1
+	lustreMagic = 0x0bd00bd0
+	gpfsMagic   = 0x47504653
+)
+
+// timesShowChanges reports whether a file's file system is known to move its ctime at every change. Many do not: tmpfs
+// writes no page back, so a mapping may never move it, an overlay may lie on tmpfs, and squashfs and FAT have none.
+func timesShowChanges(local string) bool {
 	var stat unix.Statfs_t
-	return unix.Statfs(local, &stat) == nil && stat.Type == unix.TMPFS_MAGIC
+	if err := unix.Statfs(local, &stat); err != nil {
+		return false
+	}
+	switch uint32(stat.Type) {
+	case unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.F2FS_SUPER_MAGIC, zfsMagic,
+		unix.NFS_SUPER_MAGIC, unix.CEPH_SUPER_MAGIC, lustreMagic, gpfsMagic:
+		return true
+	}
+	return false
 }
 
 // isUnfinished reports whether a file is in a Coppice mount, and may be only a part there.

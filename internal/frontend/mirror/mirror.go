@@ -24,6 +24,14 @@ type Progress struct {
 
 	// DroppedACLs has the local entries whose copies lack their ACLs, and those that have lost theirs to a copy.
 	DroppedACLs Paths
+	// ShutTop is set if a sync takes rights from the directory that it was told to fill.
+	ShutTop atomic.Pointer[ModeChange]
+}
+
+// ModeChange tells of an entry whose mode is changed.
+type ModeChange struct {
+	Path     string
+	From, To uint32
 }
 
 // noteACL is given each local entry of a source.

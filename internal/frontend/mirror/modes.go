@@ -15,7 +15,8 @@ import (
 // narrowed is a local entry with other permission bits.
 type narrowed struct {
 	fs.FileInfo
-	perm uint32
+	perm    uint32
+	fetched bool // Its group is the user's primary one, and has come from the tree.
 }
 
 func (n narrowed) Mode() fs.FileMode { return n.FileInfo.Mode()&^fs.ModePerm | fs.FileMode(n.perm) }
@@ -36,7 +37,7 @@ func withoutACL(local string, info fs.FileInfo) (fs.FileInfo, error) {
 	if err != nil {
 		return nil, err
 	}
-	return narrowed{info, localmode.WithoutACL(permOf(info), acl)}, nil
+	return narrowed{info, localmode.WithoutACL(permOf(info), acl), hasFetchedGroup(local, info)}, nil
 }
 
 // ownerOf returns the owner of an entry of the tree. Root's entries name none.

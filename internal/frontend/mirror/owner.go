@@ -18,11 +18,18 @@ import (
 type user struct {
 	uid, gid uint32
 	groups   []int
+	single   bool // The copy is of one entry, and not of a directory with all that is in it.
 }
 
 func currentUser() user {
 	groups, _ := os.Getgroups() // Without them, only the user's own group is kept.
 	return user{uid: uint32(os.Geteuid()), gid: uint32(os.Getegid()), groups: groups}
+}
+
+func forOneEntry() user {
+	u := currentUser()
+	u.single = true
+	return u
 }
 
 // umask is read before the program's own code runs, since to read it is to change it for a moment.
@@ -89,19 +96,26 @@ func OwnDirectory(local string) (client.Metadata, error) {
 	if err != nil {
 		return client.Metadata{}, err
 	}
-	return currentUser().fresh(info), nil
+	return forOneEntry().fresh(info), nil
 }
 
-// fresh is own, with the mode and time of a local entry. If that gives another group than the user's rights of its own,
+// choseGroup reports whether a local entry's group means something. The user's primary one does not, since every new file
+// has it, unless it has come from the tree. Root syncs whole directories in order to keep them as they are.
+func (u user) choseGroup(info fs.FileInfo) bool {
+	described, _ := info.(narrowed)
+	return u.uid == 0 && !u.single || statOf(info).Gid != u.gid || described.fetched
+}
+
+// fresh is own, with the mode and time of a local entry. If that gives a chosen group rights of its own,
 // the copy has that group too, or else lacks those rights.
 func (u user) fresh(info fs.FileInfo) client.Metadata {
 	m, mode := u.own(), permOf(info)
-	if local := statOf(info); local != nil && local.Gid != u.gid && localmode.GroupMatters(mode) {
-		if u.mayGive(local.Gid) {
-			m.Defaults.Gid = &local.Gid
-		} else {
-			mode = localmode.InOtherGroup(mode)
-		}
+	switch local := statOf(info); {
+	case local == nil || !localmode.GroupMatters(mode) || !u.choseGroup(info):
+	case !u.mayGive(local.Gid):
+		mode = localmode.InOtherGroup(mode)
+	case local.Gid != u.gid || localmode.Restricts(mode):
+		m.Defaults.Gid, m.Defaults.ChosenGroup = &local.Gid, true
 	}
 	switch {
 	case info.Mode().IsRegular():

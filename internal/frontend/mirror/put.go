@@ -141,7 +141,7 @@ func (p Putter) Tree(ctx context.Context, local, to string) error {
 				return err
 			}
 			p.Progress.noteACL(name)
-			return w.visit(name, path.Join(to, filepath.ToSlash(relative)), info, nil)
+			return w.visit(name, path.Join(to, filepath.ToSlash(relative)), info, nil, occupant{})
 		})
 	})
 }
@@ -207,17 +207,17 @@ func (w *putWalk) optionsFor(dir *directory, f *Source, rule modeRule) client.Pu
 	return o
 }
 
-func (w *putWalk) visit(local, to string, info fs.FileInfo, rule modeRule) (err error) {
+func (w *putWalk) visit(local, to string, info fs.FileInfo, rule modeRule, there occupant) (err error) {
 	w.climbTo(to)
 	switch mode := info.Mode(); {
 	case mode.IsDir():
 		err = w.addDirectory(local, to, info)
 	case mode.IsRegular() && info.Size() > api.MaxInline:
-		w.addLarge(local, to, info, rule)
+		w.addLarge(local, to, info, rule, there)
 	case mode.IsRegular():
-		err = w.excuse(w.addSmall(local, to, rule))
+		err = w.excuse(w.addSmall(local, to, rule, there))
 	case mode&fs.ModeSymlink != 0:
-		err = w.addSymlink(local, to, info)
+		err = w.addSymlink(local, to, info, there)
 	default:
 		err = w.excuse(fmt.Errorf("%s %w", local, errSpecial))
 	}
@@ -260,7 +260,7 @@ func (w *putWalk) added(to string) {
 	}
 }
 
-func (w *putWalk) addLarge(local, to string, info fs.FileInfo, rule modeRule) {
+func (w *putWalk) addLarge(local, to string, info fs.FileInfo, rule modeRule, there occupant) {
 	dir := w.current()
 	if !slices.Contains(w.required, dir) {
 		w.required = append(w.required, dir)
@@ -280,7 +280,8 @@ func (w *putWalk) addLarge(local, to string, info fs.FileInfo, rule modeRule) {
 		defer f.Close()
 		content := io.TeeReader(stoppable{w.stopped, f}, w.Progress)
 		return w.Client.Stage(w.ctx, content, nil, func(lease *client.WriteLease, chunks []*client.Chunk) error {
-			version, err := tx.PutChunks(to, lease, chunks, w.optionsFor(dir, f, rule)).Commit(w.ctx)
+			there.putChunks(tx, to, lease, chunks, w.optionsFor(dir, f, rule))
+			version, err := tx.Commit(w.ctx)
 			if err != nil {
 				return err
 			}
@@ -316,7 +317,7 @@ func (s stoppable) Read(p []byte) (int, error) {
 	return s.r.Read(p)
 }
 
-func (w *putWalk) addSmall(local, to string, rule modeRule) error {
+func (w *putWalk) addSmall(local, to string, rule modeRule, there occupant) error {
 	f, err := w.open(local)
 	if err != nil {
 		return err
@@ -327,7 +328,7 @@ func (w *putWalk) addSmall(local, to string, rule modeRule) error {
 		return err
 	}
 	w.makeDirs()
-	w.tx.Put(to, data, w.optionsFor(w.current(), f, rule))
+	there.put(w.tx, to, data, w.optionsFor(w.current(), f, rule))
 	if w.matches != nil && f.settled {
 		w.copies = append(w.copies, copied{f.opened, to})
 	}
@@ -337,13 +338,14 @@ func (w *putWalk) addSmall(local, to string, rule modeRule) error {
 	return nil
 }
 
-func (w *putWalk) addSymlink(local, to string, info fs.FileInfo) error {
+func (w *putWalk) addSymlink(local, to string, info fs.FileInfo, there occupant) error {
 	target, err := os.Readlink(local)
 	if err != nil {
 		return err
 	}
 	w.makeDirs()
-	w.tx.Symlink(target, to, w.options(w.metadataIn(w.current(), info)))
+	options := there.guard(w.tx, to, w.options(w.metadataIn(w.current(), info)))
+	w.tx.Symlink(target, to, options)
 	w.files, w.size = w.files+1, w.size+len(target)
 	return nil
 }
@@ -383,6 +385,9 @@ func (w *putWalk) flush() {
 func (w *putWalk) start(write func() error) {
 	w.group.Go(func() error {
 		err := w.excuse(write())
+		if w.left != nil {
+			err = explainTaken(err)
+		}
 		if errors.Is(err, client.ErrUnknown) {
 			w.doubt.Store(api.AsError(err))
 		}

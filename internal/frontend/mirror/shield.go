@@ -41,12 +41,14 @@ func (s shields) within(dir pair, m modes) shields {
 
 // groupInTree returns the group that the copy of the local side of a pair will have.
 func (s *syncing) groupInTree(p pair) uint32 {
-	m, dir := s.user.preservedIn(p.parent.local, p.local), p.parent.tree
+	m, dir := s.user.preservedIn(p.parent.local, s.described(p)), p.parent.tree
 	switch {
 	case m.Attrs[api.GIDAttr] != nil:
 		return statOf(p.local).Gid
 	case p.replacesFile():
 		return s.user.groupOf(p.tree)
+	case m.Defaults.GetChosenGroup() && localmode.Restricts(m.Defaults.GetMode()):
+		return m.Defaults.GetGid()
 	case dir.GetMode()&syscall.S_ISGID != 0, m.Defaults.Gid == nil:
 		return s.user.groupOf(dir)
 	}

@@ -44,8 +44,7 @@ func (p Putter) Output(ctx context.Context, command []string, to string) error {
 		}
 		in.CloseWithError(err)
 	}()
-	_, err := p.stream(ctx, out, to, p.options(Own(api.Kind_FILE)))
-	return err
+	return p.unlessEmpty(ctx, out, to)
 }
 
 // Stream makes a file of all that r holds. It ends with the context even if
@@ -56,6 +55,11 @@ func (p Putter) Stream(ctx context.Context, r io.Reader, to string) error {
 	}
 	stream := interruptible(ctx, r)
 	defer stream.Close()
+	return p.unlessEmpty(ctx, stream, to)
+}
+
+// unlessEmpty puts a stream, or fails with ErrEmptyStream.
+func (p Putter) unlessEmpty(ctx context.Context, stream io.Reader, to string) error {
 	buffered := bufio.NewReader(stream)
 	_, err := buffered.Peek(1)
 	if errors.Is(err, io.EOF) && p.Replace && !p.Empty && p.mayHaveBytes(ctx, to) {

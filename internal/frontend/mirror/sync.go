@@ -1,13 +1,13 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
 	"path"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 
@@ -15,16 +15,12 @@ import (
 	"github.com/coppicefs/coppice/client"
 )
 
-// ErrUnrelated refuses to delete from a destination that has no file in common with its source.
-// That is what an empty mount point, or the wrong directory, looks like.
-var ErrUnrelated = api.Errorf(api.Code_CONFLICT, "", "the source has none of the destination's files, so all would go")
-
 // Syncer makes one directory like another, and copies only what differs. So to run it again is to resume it.
 type Syncer struct {
 	Client *client.Client
 	View   client.View // This is the version that Get reads.
 	Delete bool        // What the source lacks is removed: into the trash, or from a local disk for good.
-	Force  bool        // That goes ahead despite ErrUnrelated, a recent arrival, or a writer.
+	Force  bool        // That goes ahead despite ErrUnrelated, a recent arrival, a writer, or a change since the look.
 	DryRun bool
 	// Cache is a local directory in which to remember the files that are equal.
 	// Without it, every run compares the bytes of all files that have one size and mtime.
@@ -38,17 +34,28 @@ type Syncer struct {
 type syncing struct {
 	Syncer
 	local, tree string
-	up          bool // The tree is the destination.
+	up          bool   // The tree is the destination.
+	first       uint64 // In a later pass, the first has looked at this version. Nothing newer may be replaced or removed.
+	refused     bool   // This pass has met such a file.
 	top         pair
 	left        leftOut
 	user        user
 	matches     *matches
+	devices     map[uint64]bool // See showsChanges.
 }
 
 // Put makes a directory of the tree like a local one.
 func (s Syncer) Put(ctx context.Context, local, to string) error {
 	s.View = s.Client.View
-	return (&syncing{Syncer: s, local: local, tree: to, up: true}).run(ctx)
+	// Another sync of the same source may put a file first. A second pass leaves that alone, and copies the rest.
+	for first := uint64(0); ; {
+		pass := &syncing{Syncer: s, local: local, tree: to, up: true, first: first}
+		err := pass.run(ctx)
+		if !pass.wasOvertaken(ctx, err) {
+			return err
+		}
+		first = cmp.Or(first, pass.top.tree.Version)
+	}
 }
 
 // Get makes a local directory like one version of one in the tree.
@@ -70,12 +77,12 @@ func (s *syncing) run(ctx context.Context) error {
 	defer release()
 	s.View = view
 	s.Progress.done(0, s.top.tree.Version)
-	if s.Delete {
+	if s.Delete && s.first == 0 {
 		if err := s.deleteExtras(ctx); err != nil {
 			return err
 		}
 	}
-	s.user = currentUser()
+	s.user, s.devices = currentUser(), map[uint64]bool{}
 	s.matches = openMatches(s.Cache, s.Client.Internal().Conn.TreeIdentity(), s.tree, s.local)
 	defer s.matches.close()
 	if !s.up && !s.DryRun {
@@ -101,6 +108,13 @@ func (s *syncing) run(ctx context.Context) error {
 func (s *syncing) look(ctx context.Context) (err error) {
 	if s.top.local, err = os.Stat(s.local); err != nil && (s.up || !os.IsNotExist(err) || s.local == "") {
 		return err
+	}
+	if s.up && s.Delete && !s.Force && s.first == 0 { // The comparison may outlast the minute in which an arrival counts.
+		reviewed, err := s.Client.Review(ctx, s.tree)
+		if err != nil && !errors.Is(err, client.ErrNotFound) {
+			return err
+		}
+		s.View = s.Client.At(reviewed.Version)
 	}
 	s.top.tree, err = s.View.Stat(ctx, s.tree)
 	if err != nil && (!s.up || !errors.Is(err, client.ErrNotFound)) {
@@ -160,6 +174,9 @@ func (s *syncing) eachOfTheSource(ctx context.Context, visit func(pair, *modes) 
 		switch {
 		case m.next != m.old, !s.up && m.gid != statOf(p.local).Gid:
 			s.Tell("chmod", s.destination(p.name))
+			if p.name == "" && m.old&^m.next != 0 {
+				s.Progress.ShutTop.Store(&ModeChange{s.destination(""), m.old, m.next})
+			}
 			return visit(p, &m)
 		case p.tree.IsDir():
 			return visit(p, nil)
@@ -168,82 +185,22 @@ func (s *syncing) eachOfTheSource(ctx context.Context, visit func(pair, *modes) 
 	})
 }
 
-// deleteExtras first finds all that is to go, so a refusal changes nothing. A directory goes as one item.
-func (s *syncing) deleteExtras(ctx context.Context) error {
-	var extras []string
-	related, onlyParts := false, true
-	err := compare(ctx, s.View, s.local, s.tree, s.top, func(p pair) error {
-		related = related || p.onBothSides() && !p.tree.IsDir() && !p.local.IsDir()
-		goesAnyway := len(extras) > 0 && api.Within(p.name, extras[len(extras)-1])
-		if (!s.inSource(p) || p.clashes()) && !goesAnyway {
-			onlyParts = onlyParts && p.isPart()
-			extras = append(extras, p.name)
-		}
-		return ctx.Err()
-	})
-	if err != nil || len(extras) == 0 {
-		return err
-	}
-	if !related && !onlyParts && !s.Force {
-		return ErrUnrelated
-	}
-	if s.up && !s.Force {
-		if _, err := s.Client.Review(ctx, s.tree); err != nil {
-			return err
-		}
-	}
-	for _, name := range extras {
-		s.Tell("delete", s.destination(name))
-	}
-	switch {
-	case s.DryRun:
-		return nil
-	case s.up:
-		return s.deleteInTree(ctx, extras)
-	}
-	return s.deleteLocally(extras)
-}
-
-// deleteInTree removes only what is still as it was seen.
-func (s *syncing) deleteInTree(ctx context.Context, names []string) error {
-	for batch := range slices.Chunk(names, batchOps) {
-		tx := s.Client.Begin()
-		for _, name := range batch {
-			tx.RemoveAll(s.destination(name), client.Guarded{Seen: s.top.tree.Version, Force: s.Force})
-		}
-		version, err := tx.Commit(ctx)
-		if err != nil {
-			return err
-		}
-		s.Progress.Batches.Add(1)
-		s.Progress.done(0, version)
-	}
-	return nil
-}
-
-func (s *syncing) deleteLocally(names []string) error {
-	root, err := os.OpenRoot(s.local)
+func (s *syncing) put(ctx context.Context) error {
+	token, err := ownToken(ctx, s.Client)
 	if err != nil {
 		return err
 	}
-	defer root.Close()
-	for _, name := range names {
-		if err := root.RemoveAll(name); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (s *syncing) put(ctx context.Context) error {
-	putter := Putter{Client: s.Client, Replace: true, Force: s.Force, Progress: s.Progress, matches: s.matches}
+	putter := Putter{Client: s.Client, Replace: s.Force, Force: s.Force, Progress: s.Progress, matches: s.matches}
 	return putter.gather(ctx, &s.left, func(w *putWalk) error {
 		return s.eachOfTheSource(w.stopped, func(p pair, m *modes) error {
 			to, seen := s.destination(p.name), s.top.tree.Version
 			switch {
+			case !p.same && s.isNewerThanFirstLook(p):
+				s.refused = true
+				return errChangedSinceSeen(to)
 			case !p.same:
-				local := narrowed{p.local, permOf(p.local) &^ s.shutInTree(p, p.shields.all)}
-				return w.visit(filepath.Join(s.local, p.name), to, local, s.ruleFor(p))
+				local := narrowed{FileInfo: p.local, perm: permOf(p.local) &^ s.shutInTree(p, p.shields.all)}
+				return w.visit(filepath.Join(s.local, p.name), to, local, s.ruleFor(p), s.occupantOf(p, token))
 			case !p.tree.IsDir():
 				w.addMode(to, m.next, seen)
 				return nil
@@ -262,7 +219,7 @@ func (s *syncing) put(ctx context.Context) error {
 }
 
 func (s *syncing) get(ctx context.Context) error {
-	getter := Getter{View: s.View, Progress: s.Progress, matches: s.matches}
+	getter := Getter{View: s.View, Progress: s.Progress, Merge: s.Force, matches: s.matches}
 	return getter.fetch(ctx, s.tree, s.local, func(fetch fetcher) error {
 		return s.eachOfTheSource(ctx, func(p pair, m *modes) error {
 			if m != nil {
@@ -277,7 +234,7 @@ func (s *syncing) get(ctx context.Context) error {
 				s.Progress.Total.Add(int64(p.tree.Size))
 			}
 			s.shieldSource(p)
-			return fetch(p.tree)
+			return fetch(p.tree, p.local)
 		})
 	})
 }

@@ -45,8 +45,13 @@ func (s *syncing) modesOf(p pair) (modes, error) {
 			byUmask = m.old & currentUmask() &^ permOf(p.local)
 		}
 		m.gid, m.sourceGID = s.user.groupOf(p.tree), stat.Gid
-		if stat.Gid == s.user.gid && p.tree.Mode&syscall.S_ISGID != 0 {
+		if !s.user.choseGroup(local) && p.tree.Mode&syscall.S_ISGID != 0 {
 			m.sourceGID = m.gid // See groupStandsFor.
+		}
+		if p.name == "" {
+			if mode, gid, ok := fetchedTop(s.local, p.local); ok {
+				m.source, m.sourceGID = m.source&^0o777|mode, gid
+			}
 		}
 	}
 	m.next = m.old
@@ -111,10 +116,17 @@ func setMode(m *client.Metadata, mode, listed uint32) {
 }
 
 // groupStandsFor reports whether the group of the tree's side of a pair may have the rights of a local one.
-// Whoever copies into a setgid directory asks for its group in place of their own.
+// Whoever copies into a setgid directory asks for its group in place of one that nobody has chosen.
 func (s *syncing) groupStandsFor(p pair, local uint32) bool {
 	gid, dir := s.user.groupOf(p.tree), p.parent.tree
-	return gid == local || local == s.user.gid && dir.Mode&syscall.S_ISGID != 0 && gid == s.user.groupOf(dir)
+	chosen := s.user.uid == 0 || hasFetchedGroup(filepath.Join(s.local, p.name), p.local)
+	isDirsGroup := dir.Mode&syscall.S_ISGID != 0 && gid == s.user.groupOf(dir)
+	return gid == local || local == s.user.gid && isDirsGroup && !chosen
+}
+
+// described returns the local side of a pair, with what choseGroup needs to know.
+func (s *syncing) described(p pair) fs.FileInfo {
+	return narrowed{p.local, permOf(p.local), hasFetchedGroup(filepath.Join(s.local, p.name), p.local)}
 }
 
 // chmodLocally changes the mode and group of an entry of the caller's, unless its disk has no modes.
@@ -130,7 +142,7 @@ func (s *syncing) chmodLocally(p pair, m modes) error {
 			mode = localmode.InOtherGroup(mode)
 		}
 	}
-	err = root.Chmod(name, narrowed{p.local, mode & 0o777}.Mode())
+	err = root.Chmod(name, narrowed{FileInfo: p.local, perm: mode & 0o777}.Mode())
 	if errors.Is(err, syscall.EPERM) || errors.Is(err, errors.ErrUnsupported) {
 		return nil
 	}

@@ -34,7 +34,7 @@ func (s *syncing) eachVerified(ctx context.Context, visit func(pair) error) erro
 		pairs = pairs[:0]
 		return nil
 	}
-	err := compare(ctx, s.View, s.local, s.tree, s.top, func(p pair) error {
+	err := s.compare(ctx, nil, func(p pair) error {
 		pairs = append(pairs, p)
 		if len(pairs) < window && pairs[0].filesLookAlike() {
 			return nil
@@ -57,7 +57,7 @@ func (s *syncing) verify(ctx context.Context, pairs []pair) error {
 			p.same = p.sameWithoutBytes()
 			continue
 		}
-		if stamp := s.stampOf(*p); s.matches.has(stamp) {
+		if stamp := s.stampOf(*p); s.matches.has(stamp) && s.showsChanges(*p) {
 			p.same = true
 			s.matches.add(stamp)
 			continue
@@ -72,6 +72,17 @@ func (s *syncing) verify(ctx context.Context, pairs []pair) error {
 		})
 	}
 	return group.Wait()
+}
+
+// showsChanges is timesShowChanges for a pair's local file. It asks once for each device.
+func (s *syncing) showsChanges(p pair) bool {
+	device := uint64(statOf(p.local).Dev) //nolint:unconvert // Its type differs among systems.
+	shows, known := s.devices[device]
+	if !known {
+		shows = timesShowChanges(filepath.Join(s.local, p.name))
+		s.devices[device] = shows
+	}
+	return shows
 }
 
 func (s *syncing) stampOf(p pair) stamp {

@@ -18,13 +18,16 @@ func (f *fileCalls) Fallocate(signal <-chan struct{}, in *fuse.FallocateIn) fuse
 		return fuse.ENOTSUP
 	}
 	h := f.table.handle(in.Fh)
-	c := f.changingThrough(signal, in.Caller, h)
-	return c.end(f.allocate(c, h, in))
+	c := f.changing(signal, in.Caller)
+	err := f.allocate(c, h, in)
+	f.publishBeside(h.node)
+	return c.end(err)
 }
 
 func (f *fileCalls) allocate(ctx context.Context, h *handle, in *fuse.FallocateIn) error {
-	file, end := h.file, in.Offset+in.Length
-	if err := file.mu.LockWithin(ctx); err != nil {
+	end := in.Offset + in.Length
+	file, err := f.table.lockToWrite(ctx, h)
+	if err != nil {
 		return err
 	}
 	defer file.mu.Unlock()
@@ -34,14 +37,14 @@ func (f *fileCalls) allocate(ctx context.Context, h *handle, in *fuse.FallocateI
 	if in.Mode&unix.FALLOC_FL_KEEP_SIZE != 0 || int64(end) <= file.bytes.Size() {
 		return nil
 	}
-	if err := f.permitChange(h); err != nil {
+	if err := f.permitChange(ctx, h, end, 0); err != nil {
 		return err
 	}
 	f.noteWrite(h)
 	if err := file.bytes.Extend(ctx, int64(end)); err != nil {
 		return err
 	}
-	f.files.modified(file, false) // Linux takes the set-id bits off by a request of its own.
+	f.files.modified(file, dropsSetID(in.Caller))
 	f.table.locked(func() {
 		for other := range file.nodes {
 			if other != h.node {

@@ -15,8 +15,10 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"github.com/coppicefs/coppice/client"
 )
@@ -126,6 +128,7 @@ func TestMvToAnotherFileSystemLeavesWhatIsMovedInBehindItsCopy(t *testing.T) {
 }
 
 func TestProgramsRemoveTheArrivalsThatTheyMeanTo(t *testing.T) {
+	const stamp = "run/z/out/.snakemake_timestamp"
 	r := newLoneRig(t)
 	m := r.mount(Config{})
 	for name, story := range map[string]string{
@@ -148,17 +151,17 @@ func TestProgramsRemoveTheArrivalsThatTheyMeanTo(t *testing.T) {
 		"a run's new name":               "remove run/a/first; move run aside; remove aside/a/second",
 		"a swap, with no listing":        "remove run/a/first; move run aside; move rerun run; busy run/z/old",
 		"a save in a second task":        "list run; clear run/a; move run/z/old run/z/saved; clear run/z",
-		"a move within a second task":    "list run; clear run/a; move " + deep + "/old run/z/saved; clear run/z",
+		"a move within a second task":    "list run; clear run/a; move " + deep + "/old run/z/saved; list run/z; busy run/z/saved; command run/z",
 		"a result that was read by name": "list run; clear run/a; move result run/z/new; read run/z/new; clear run/z",
 		"a job of which a part was read": "list run; clear run/a; move rerun run/z/job; read run/z/job/z/old; list run/z; list run/z/job; list run/z/job/a; busy run/z/job/a/second",
-		"a second round of two queues":   "list run; list run/a; remove run/a/first; list run/z; remove run/z/old; move result run/z/new; list run/z; remove run/z/new",
+		"a second round of two queues":   "list run; list run/a; remove run/a/first; list run/z; remove run/z/old; move result run/z/new; list run/z; read run/z/new; remove run/z/new",
 		"a second attempt":               "list run/z; move result run/z/old; busy run/z/old; busy run/z/old; list run/z; busy run/z/old; command run/z/old",
 		"a second walk":                  "list run; clear run/a; move result run/z/new; list run/z; busy run/z/new; list run; list run/z; busy run/z/new; command run/z",
 		"a look at what was refused":     "list run/z; move result run/z/old; busy run/z/old; list run/z; read run/z/old; remove run/z/old",
 		"a directory that was not empty": "list run/a; remove run/a/first; remove run/a/second; move result run/a/new; full run/a; list run/a; busy run/a/new; command run/a",
 		"a parent that was not empty":    "list run; clear run/a; full run; move run/z/old run/z/saved; clear run/z",
-		"a queue that is pruned":         "list run/z; remove run/z/old; full run/z; move result run/z/new; list run/z; remove run/z/new",
-		"queues that are listed anew":    "list run; list run/a; remove run/a/first; list run/z; remove run/z/old; move result run/z/new; list run; list run/z; remove run/z/new",
+		"a queue that is pruned":         "move rerun/z/old run/z/job; list run/z; remove run/z/job; full run/z; move result run/z/new; list run/z; remove run/z/new",
+		"a delete that lists anew":       "list run; list run/a; remove run/a/first; list run/z; remove run/z/old; move result run/z/new; list run; list run/z; busy run/z/new",
 		"a move by a copy":               "copy run; move result run/z/new; hold run; list run/z; remove run/z/old; busy run/z/new; command run",
 		"an arrival at a copy's top":     "copy run; move rerun run/new; hold run; hold run/new; list run/new/a; busy run/new/a/second",
 		"an arrival before a copy":       "move result run/z/new; copy run; clear run",
@@ -166,10 +169,19 @@ func TestProgramsRemoveTheArrivalsThatTheyMeanTo(t *testing.T) {
 		"a copy's last stat":             "copy run; move result run/z/old; stat run/z/old; hold run; list run/z; busy run/z/old",
 		"the stat of a late name": "list run/z/3/4/5/6/7/8/9/10/11; move result " + deep + "/new; copy " + deep + "; move rerun/z/old " + deep +
 			"/new; stat " + deep + "/new; hold run/z/3/4/5/6/7/8/9/10/11; list " + deep + "; busy " + deep + "/new",
-		"a save after a copy":      "copy run; move run/z/old run/z/saved; clear run",
-		"a look at a part":         "list run/a; read run/a/first; move result run/a/new; clear run/a",
-		"a queue that was read":    "copy run/a; remove run/a/first; move result run/a/new; clear run/a",
-		"a queue beside a refusal": "list run/z; move result run/z/old; busy run/z/old; move rerun run/a/job; clear run/a",
+		"a save after a copy":             "copy run; move run/z/old run/z/saved; clear run",
+		"a look at a part":                "list run/a; read run/a/first; move result run/a/new; clear run/a",
+		"a queue that was read":           "move rerun/z/old run/a/job; copy run/a; remove run/a/job; move result run/a/new; list run/a; remove run/a/new",
+		"a copy by another thread":        "list run/a; aside run/a/first; aside run/a/second; move result run/a/new; list run/a; busy run/a/new",
+		"a copy that passes one over":     "write run/a/third; list run/a; read run/a/first; read run/a/second; move result run/a/new; list run/a; busy run/a/new",
+		"an output that it has touched":   "remove run/a/first; move result run/z/new; touch run/z/new; remove run/z/new",
+		"a directory that it has stamped": "remove run/a/first; move rerun run/z/out; write " + stamp + "; touch " + stamp + "; clear run/z/out",
+		"a run that it has marked":        "remove run/a/first; move rerun/a run/in; write run/in/mark; touch run/in/mark; list run/in; busy run/in/second",
+		"a run that it has touched":       "remove run/a/first; move rerun/a run/in; touch run/in; list run/in; busy run/in/second",
+		"an arrival after a stamp":        "remove run/a/first; move rerun run/z/out; write " + stamp + "; touch " + stamp + "; move result run/z/out/new; list run/z/out; busy run/z/out/new",
+		"a sync that copies times":        "remove run/a/first; move rerun/a run/z/in; date run/z/in; date run/z/in/second; list run/z/in; busy run/z/in/second",
+		"a task that it has made":         "clear run/a; mkdir run/task; move result run/task/new; clear run/task",
+		"a queue beside a refusal":        "list run/z; move result run/z/old; busy run/z/old; move rerun run/a/job; clear run/a",
 	} {
 		var told sync.WaitGroup
 		told.Go(func() {
@@ -201,6 +213,16 @@ func (r *rig) tell(m mounted, name, story string) {
 			err = os.Rename(path, m.at(top+words[2]))
 		case "read":
 			_, err = os.ReadFile(path)
+		case "aside":
+			var reader sync.WaitGroup
+			reader.Go(func() { _, err = os.ReadFile(path) }) // This goroutine has its thread to itself.
+			reader.Wait()
+		case "touch":
+			err = unix.Utimes(path, nil)
+		case "date":
+			err = os.Chtimes(path, time.Now(), time.Now())
+		case "mkdir":
+			err = os.Mkdir(path, 0o700)
 		case "copy":
 			err = os.CopyFS(r.TempDir(), os.DirFS(path))
 		case "link":
@@ -244,7 +266,7 @@ func TestScriptsRemoveWhatArrivedBeforeTheyLooked(t *testing.T) {
 		"a tree made again":      `: run/*; rm -r run; mkdir -p run/a; : >run/a/f; elsewhere run/a/f run/a/new; rm -r run/a`,
 		"a result that was read": `ls run >&2; rm -r run/a; elsewhere result run/z/new; cat run/z/new >&2; rm -r run/z`,
 		"a second command":       `ls run >&2; rm -r run/a; elsewhere result run/z/new; rm -r run/z && exit 1; rm -r run/z`,
-		"a queue":                `: run/*; ls run/a >&2; rm run/a/first; elsewhere rerun run/a/job; ls run/a >&2; rm -r run/a/job`,
+		"a queue":                `: run/*; elsewhere result run/a/job; ls run/a >&2; rm run/a/job; elsewhere rerun run/a/job; ls run/a >&2; rm -r run/a/job`,
 	} {
 		top := "/" + name
 		r.plantRun(top)
@@ -288,6 +310,18 @@ func TestAJobCleansUpInARunThatIsMovedAgain(t *testing.T) {
 	defer dir.Close()
 	r.moves("/published", "/rerun/archived")
 	r.ok(syscall.Unlinkat(int(dir.Fd()), "first"))
+}
+
+func TestANewCommandRemovesWhatWasRefusedInAMovedDirectory(t *testing.T) {
+	r := newLoneRig(t)
+	m := r.mount(Config{})
+	r.plantRun("")
+	dir := r.openToRead(m.at("run/z"))
+	defer dir.Close()
+	r.moves("/result", "/run/z/new")
+	r.moves("/run/z", "/rerun/moved")
+	r.fails(syscall.Unlinkat(int(dir.Fd()), "new"), syscall.EBUSY)
+	r.ok(exec.Command("rm", m.at("rerun/moved/new")).Run())
 }
 
 func TestADeleteInBatchesIsOneWalk(t *testing.T) {
@@ -361,7 +395,7 @@ func TestADeleteByAnUnnamedProcessLeavesWhatAnotherMovesIn(t *testing.T) {
 	moveIn("link", "run/z")
 	unlink("run/z", "old", fuse.OK)
 	unlink("run/z", "link", fuse.EBUSY)
-	_, status := m.fs.Readlink(nil, reach("run/z/link"))
+	_, status := m.fs.Readlink(nil, reach("run/z/link")) // This too may be another program's call.
 	gives("readlink", status, fuse.OK)
-	unlink("run/z", "link", fuse.OK)
+	unlink("run/z", "link", fuse.EBUSY)
 }

@@ -20,7 +20,6 @@ const (
 // listInBatches lists a directory at the version of its sight. No request is open while it yields.
 func (f *fileNames) listInBatches(ctx context.Context, dir sight) iter.Seq2[client.Info, error] {
 	return func(yield func(client.Info, error) bool) {
-		defer f.conn.PinLater(dir.version)()
 		f.batching.Add(1)
 		defer f.batching.Add(-1)
 		for after := ""; ; {

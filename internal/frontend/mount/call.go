@@ -169,7 +169,7 @@ func (f *common) status(err error) fuse.Status {
 		return fuse.OK
 	}
 	errno := errnoOf(err)
-	f.failures.add(errno)
+	f.failures.add(err, errno)
 	if errno == syscall.EIO || errno == syscall.EHOSTDOWN || errno == syscall.ETIMEDOUT {
 		f.Logger.Warn("a request failed", "error", err)
 	}

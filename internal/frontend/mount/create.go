@@ -81,6 +81,7 @@ func (f *fileCalls) keepPromise(signal <-chan struct{}, p *promise, out *fuse.At
 	if errors.Is(err, api.Code_EXISTS) && p.in.Flags&syscall.O_EXCL == 0 {
 		// The kernel walks the path again, and checks the rival's permissions. It does that only once.
 		f.table.locked(func() { p.dir.metRival = time.Now() })
+		f.table.noteRetry(p.in.Pid)
 		err = syscall.ESTALE
 	}
 	if err == nil {

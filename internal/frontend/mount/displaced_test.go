@@ -17,7 +17,6 @@ import (
 
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/client/admin"
-	"github.com/coppicefs/coppice/internal/sdk/conn"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
@@ -177,10 +176,8 @@ func TestOfJobsThatTruncateOneEmptyFileEachLeavesItsOutputWhole(t *testing.T) {
 				for _, output := range outputs[:jobs] {
 					files = append(files, r.open(r.mount(Config{}).at("f"), os.O_CREATE|os.O_TRUNC, output))
 				}
-				for _, file := range files {
-					if syncing {
-						r.ok(file.Sync())
-					}
+				if syncing {
+					r.ok(files[jobs-1].Sync())
 				}
 				for _, file := range files[:jobs-1] {
 					r.fails(file.Close(), syscall.ESTALE)
@@ -365,7 +362,7 @@ func TestANewFileThatIsGoneNeverComesBack(t *testing.T) {
 	for name, end := range map[string]func(*rig, mounted){
 		"unlinked": func(r *rig, m mounted) { r.ok(os.Remove(m.at("f"))) },
 		"set aside": func(r *rig, m mounted) {
-			m.fs.files.setAllAside(conn.NoUser, client.ErrLockLost)
+			m.fs.files.setAllAside(client.ErrLockLost)
 			r.committed(r.other.Remove(r.Context(), "/f", client.RemoveOptions{Force: true}))
 		},
 	} {

@@ -20,6 +20,7 @@
 // # Writing, and what happens at each close
 //
 // All descriptors that write one file on this mount share one openFile, whose states are in one table (state.go).
+// Two that come to one content are made one, and a lookup gives the node that is being written (unite.go).
 // Writes gather in the spool. A save commits them, and puts this writer's name in the file's entry. A file is
 // unfinished while its entry has a name.
 //

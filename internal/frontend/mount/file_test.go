@@ -13,6 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
@@ -169,9 +171,10 @@ func TestAWriteThatCannotBeSpooledFailsAndLosesNothing(t *testing.T) {
 	m, text := r.mount(Config{Client: c}), noise(256<<10)
 	file := r.open(m.at("f"), os.O_CREATE|os.O_APPEND, text[:100])
 	r.ok(os.RemoveAll(m.spool))
+	r.write(m.spool, "")
 	_, err = file.WriteString(text[100:])
-	r.fails(err, syscall.ENOENT)
-	r.ok(os.Mkdir(m.spool, 0o700))
+	r.fails(err, syscall.ENOTDIR)
+	r.ok(errors.Join(os.Remove(m.spool), os.Mkdir(m.spool, 0o700)))
 	_, err = file.WriteString(text[100:])
 	r.ok(errors.Join(err, file.Close()))
 	r.holds("/f", text)
@@ -277,5 +280,52 @@ func TestTheTimerCutsNoChunkShortWhileItsFileIsGrowing(t *testing.T) {
 		if got := m.fs.files.fillsChunk(m.onlyFile()); got != step.wait && inTime() {
 			t.Errorf("at step %d, waiting for more is %v", i, got)
 		}
+	}
+}
+
+func TestACopyOrAnAllocationTakesTheSetIDBitsOff(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("it takes root")
+	}
+	for name, change := range map[string]func(source, program int) error{
+		"copy": func(source, program int) error {
+			_, err := unix.CopyFileRange(source, nil, program, nil, leastShared, 0)
+			return err
+		},
+		"allocation": func(_, program int) error { return unix.Fallocate(program, 0, 0, 100) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			m := r.mount(Config{AllowOther: true})
+			r.replace("/source", noise(leastShared))
+			source, program := r.openToRead(m.at("source")), r.open(m.at("f"), os.O_CREATE, "")
+			r.ok(program.Chmod(os.ModeSetuid | os.ModeSetgid | 0o777))
+			r.ok(as(1, func() error { return change(int(source.Fd()), int(program.Fd())) }))
+			r.ok(program.Close())
+			if info, err := r.other.Stat(t.Context(), "/f"); err != nil || info.Mode != 0o777 {
+				t.Fatal(info, err)
+			}
+		})
+	}
+}
+
+func TestTheNameOfTheLibrarysProbeIsLikeAnyOther(t *testing.T) {
+	const name = ".go-fuse-epoll-hack"
+	r := newRig(t)
+	m := r.mount(Config{})
+	r.replace("/"+name, "theirs")
+	r.shows(m.at(name), "theirs")
+	r.ok(os.Rename(m.at(name), m.at("moved")))
+	for _, makeIt := range []func() error{
+		func() error { return os.WriteFile(m.at(name), []byte("ours"), 0o644) },
+		func() error { return os.Mkdir(m.at(name), 0o755) },
+		func() error { return os.Symlink("moved", m.at(name)) },
+		func() error { return os.Link(m.at("moved"), m.at(name)) },
+		func() error { return unix.Mkfifo(m.at(name), 0o644) },
+	} {
+		r.ok(makeIt())
+		r.lists(m.dir, name, "moved")
+		r.ok(os.Remove(m.at(name)))
+		r.lacks("/" + name)
 	}
 }

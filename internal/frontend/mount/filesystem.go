@@ -61,7 +61,7 @@ func assemble(config Config) *fileSystem {
 	files := &openFiles{common: c, names: names, writes: sdk.Files, keeper: keeper{wake: make(chan struct{}, 1)}}
 	locks := &fileLocks{
 		common: c, names: names, files: files,
-		holders: lockTable{files: map[entryID]*lockedFile{}, left: map[lockKind]*leftLock{}},
+		holders: lockTable{files: map[entryID]*lockedFile{}, left: map[lockKind]*leftLock{}, places: map[uint64]uint64{}},
 	}
 	calls := &fileCalls{common: c, names: names, files: files, locks: locks, reader: sdk.Reader}
 	f := &fileSystem{
@@ -118,6 +118,8 @@ type writers interface {
 	// A lookup calls catchUp for the file that it has found, and then join for the node that it answers with.
 	catchUp(ctx context.Context, s sight) error
 	join(n *node)
+	// It calls renewInPlace for a node that must keep its name.
+	renewInPlace(ctx context.Context, n *node, s sight) error
 	// awaitFinishes comes before every change, saveForOthers before a rename, and nameLost after a removal.
 	awaitFinishes(ctx context.Context) error
 	saveForOthers(ctx context.Context, id entryID) error
@@ -143,7 +145,7 @@ type openFiles struct {
 // lockers is all that open files ask of locks.
 type lockers interface {
 	// A save asks which locks it depends on, and has them follow its file back from the trash.
-	underLock(file *openFile) bool
+	anyLock() bool
 	locksOf(file *openFile) write.Locks
 	relock(ctx context.Context, file *openFile, restored *api.Ref) (write.Locks, bool, error)
 	// A RELEASE asks which owners end with its handle, and later ends their locks.

@@ -138,6 +138,7 @@ func (f *openFiles) finishGroup(g *group, wait time.Duration) {
 	}
 	rest.Wait()
 	notes.Erase()
+	close(g.finished)
 	f.table.endClosing(&g.closing)
 }
 

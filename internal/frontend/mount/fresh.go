@@ -36,12 +36,14 @@ type lastFind struct {
 	// refused means that its open has given ESTALE. Linux then walks the path again, once, in the same system call.
 	refused   bool
 	rejoining *rejoining // It is set if that is to lead to another node.
+	// retried means that its create has given ESTALE, so that the open which follows cannot have another walk.
+	retried bool
 }
 
 // noteFind follows a lookup. It runs under the table's mutex.
 func (t *table) noteFind(thread uint32, s sight) {
 	if last := t.finds[thread]; s.GetKind() == api.Kind_FILE && (!last.refused || last.id() != s.id()) {
-		t.setFind(thread, lastFind{sight: s, at: time.Now()})
+		t.setFind(thread, lastFind{sight: s, at: time.Now(), retried: last.retried})
 	}
 }
 
@@ -50,6 +52,15 @@ func (t *table) setFind(thread uint32, find lastFind) {
 		clear(t.finds)
 	}
 	t.finds[thread] = find
+}
+
+func (last lastFind) mayWalkAgain() bool { return !last.refused && !last.retried }
+
+// noteRetry follows a thread's create that gives ESTALE.
+func (t *table) noteRetry(thread uint32) {
+	if thread != 0 {
+		t.locked(func() { t.setFind(thread, lastFind{retried: true}) })
+	}
 }
 
 // justFound reports whether a request about n is part of the system call that made a lookup.
@@ -112,12 +123,12 @@ func (f *fileCalls) openFresh(ctx context.Context, n *node, h *handle, dropSetID
 		if s.Entry != nil && len(n.handles) > 0 && f.files.shutsOut(s, n) && !attrsOf(s.Entry, f.owner).admits(h) {
 			s = sight{} // To those whom a successor shuts out, their file counts as removed.
 		}
-		if !mayWrite(h.flags) && n.has(func(h *handle) bool { return h.flags&openedToRun != 0 }) {
+		if !mayWrite(h.flags) && n.isRunning() {
 			s = sight{} // On a local disk a running program can only be replaced, and its inode keeps its bytes.
 		}
 	})
-	err = f.renew(ctx, n, s)
-	if errors.Is(err, errOldInode) && !last.refused {
+	err = f.files.renew(ctx, n, s)
+	if errors.Is(err, errOldInode) && last.mayWalkAgain() {
 		t.locked(func() {
 			t.unname(n)
 			t.setFind(thread, lastFind{sight: s, refused: true})
@@ -128,14 +139,11 @@ func (f *fileCalls) openFresh(ctx context.Context, n *node, h *handle, dropSetID
 	if errors.Is(err, errOldInode) && (h.onlyAppends() || h.flags&syscall.O_TRUNC != 0) {
 		err = nil // The old bytes do not matter to it.
 	}
-	if errors.Is(err, errOldInode) && !mayWrite(h.flags) && f.reopensInherited(n, thread) {
-		s, err = sight{}, nil // It asks for what that descriptor reads.
-	}
 	for looks := f.timing.bystander / bystanderPause; errors.Is(err, errOldInode) && looks > 0; looks-- {
 		if !retry.Sleep(ctx, bystanderPause) {
 			return ctx.Err()
 		}
-		err = f.renew(ctx, n, s)
+		err = f.files.renew(ctx, n, s)
 	}
 	if err != nil {
 		return err
@@ -143,18 +151,33 @@ func (f *fileCalls) openFresh(ctx context.Context, n *node, h *handle, dropSetID
 	if err := f.names.rejoin(n, s, thread, last); err != nil {
 		return err
 	}
+	h.mayWalkAgain = thread != 0 && last.mayWalkAgain()
 	return f.open(ctx, n, h, s, dropSetID)
 }
 
+// renewInPlace is renew for a lookup, which also gives the attributes. The kernel keeps none of the node from then on.
+func (f *openFiles) renewInPlace(ctx context.Context, n *node, s sight) error {
+	if err := f.renew(ctx, n, s); err != nil {
+		return err
+	}
+	f.table.locked(func() {
+		if a := attrsOf(s.Entry, f.owner); !n.shifted || !a.equal(n.attrs) {
+			n.learn(s, a)
+			f.shift(n)
+		}
+	})
+	return nil
+}
+
 // renew moves a node on to a later sight, unless somebody is to keep its old bytes.
-func (f *fileCalls) renew(ctx context.Context, n *node, s sight) error {
+func (f *openFiles) renew(ctx context.Context, n *node, s sight) error {
 	if s.Entry == nil || s.compareBytes(f.table.stateOf(n).at) <= 0 {
 		return nil
 	}
-	if err := f.files.awaitCloses(ctx, n.id); err != nil {
+	if err := f.awaitCloses(ctx, n.id); err != nil {
 		return err
 	}
-	if err := f.files.catchUp(ctx, s); err != nil {
+	if err := f.catchUp(ctx, s); err != nil {
 		return err
 	}
 	a := attrsOf(s.Entry, f.owner)
@@ -168,7 +191,7 @@ func (f *fileCalls) renew(ctx context.Context, n *node, s sight) error {
 	case n.file != nil || (len(n.handles) > 0 && !s.extends(n.at)) || !sameAccess || !a.isFile():
 		return errOldInode
 	}
-	f.files.moveOn(n, s, true)
+	f.moveOn(n, s, true)
 	return nil
 }
 
@@ -188,7 +211,7 @@ func (f *fileCalls) renewUnopened(ctx context.Context, n *node, thread uint32) e
 	if err != nil {
 		return err
 	}
-	if err := f.renew(ctx, n, s); due() { // Otherwise somebody has opened it meanwhile.
+	if err := f.files.renew(ctx, n, s); due() { // Otherwise somebody has opened it meanwhile.
 		return err
 	}
 	return nil

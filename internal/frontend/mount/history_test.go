@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"slices"
 	"strings"
 	"syscall"
@@ -16,6 +17,7 @@ import (
 
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/client/admin"
+	"github.com/coppicefs/coppice/internal/lab/fakestore"
 	"github.com/coppicefs/coppice/internal/sdk/write"
 	"github.com/coppicefs/coppice/internal/server"
 	"github.com/coppicefs/coppice/internal/server/servertest"
@@ -180,7 +182,7 @@ func TestAnIdleWorkingDirectoryLearnsOfAMoveWhileTheHistoryHasIt(t *testing.T) {
 	job := m.node("run/job")
 	r.moves("/run", "/moved")
 	moved := r.version()
-	m.fs.names.findIdle(moved)
+	m.fs.names.findIdle(moved, time.Second)
 	if ref := m.fs.refOf(job); ref.Path != "/moved/job" || ref.Version < moved {
 		t.Fatalf("to find it from %v would take the history of version %d", ref, moved)
 	}
@@ -272,4 +274,22 @@ func TestAnEditedFileIsReadThoughItsOpenHasLeftTheHistory(t *testing.T) {
 	got := make([]byte, 3)
 	_, err = h.ReadAt(t.Context(), got, 0)
 	r.same("/f", got, err, "Old")
+}
+
+func TestAWorkingDirectoryIsFollowedWithinAShortHistory(t *testing.T) {
+	r := newRigOn(t, fakestore.Calm(), func(_ int, cfg *server.NodeConfig) { cfg.History = 8 * time.Second })
+	m := r.mount(Config{timing: timing{inUse: time.Second}})
+	r.ok(os.Mkdir(m.at("run"), 0o755))
+	job := exec.Command("sh", "-c", `cd "$0" && echo && exec cat`, m.at("run"))
+	input, err := job.StdinPipe()
+	r.ok(err)
+	output, err := job.StdoutPipe()
+	r.ok(err)
+	r.ok(job.Start())
+	defer func() { r.ok(errors.Join(input.Close(), job.Wait())) }()
+	_, err = output.Read(make([]byte, 1))
+	r.ok(err)
+	dir := m.node("run")
+	r.moves("/run", "/moved")
+	r.await("the mount has followed it", func() bool { return m.fs.pathOf(dir) == "/moved" })
 }

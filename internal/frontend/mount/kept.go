@@ -30,7 +30,7 @@ type keeper struct {
 	dir      string
 	notebook write.Notebook
 	wake     chan struct{}
-	unkept   sync.Map // These files, as keys, have the only copy of their bytes: the spool has refused them.
+	unkept   sync.Map // These files, as keys, have the only copy of their bytes: the spool has refused them. Each has its path.
 	orphans  sync.Map // The keys are the live writers of closed files whose last saves have failed.
 }
 
@@ -39,6 +39,15 @@ func (k *keeper) unkeptCount() (count int) {
 		count++
 	}
 	return count
+}
+
+// report describes the failed saves, whether they are kept or not.
+func (k *keeper) report() (*api.FailedSaves, error) {
+	var unkept []string
+	for _, path := range k.unkept.Range {
+		unkept = append(unkept, path.(string))
+	}
+	return write.Report(k.dir, unkept...)
 }
 
 func (k *keeper) poke() {
@@ -60,14 +69,15 @@ func (f *openFiles) roomToWrite() error {
 // A mount sends it again only if the failure was for want of an answer, since what is refused must never happen.
 // Nor does it if a program holds a lock, which the bytes may depend on and must not outlast.
 func (f *openFiles) keep(file *openFile, stage api.Save_Stage, why error) {
-	file.manual = file.manual || file.state == setAside || !unanswered(why) || f.locks.underLock(file)
+	file.manual = file.manual || file.state == setAside || !unanswered(why) || f.locks.anyLock()
 	o := f.withMetadata(file, write.SaveOptions{Stage: stage, Manual: file.manual && file.bytes.Dirty()})
 	path := f.pathOf(file.first)
 	kept, err := file.bytes.Keep(f.keeper.dir, o)
 	file.unkept = nil
 	if err != nil {
 		file.unkept = &o
-		f.keeper.unkept.Store(file, nil)
+		f.keeper.unkept.Store(file, path)
+		f.keeper.poke()
 		f.Logger.Error("a file could not be saved, nor its bytes kept yet", "path", path, "error", why, "keeping", err)
 		return
 	}
@@ -134,7 +144,7 @@ func (f *openFiles) tendKept() {
 	for {
 		f.keepWaiting()
 		f.resave(f.ctx)
-		report, err := write.Report(f.keeper.dir)
+		report, err := f.keeper.report()
 		if err == nil && (told || report.Count > 0) {
 			err = admin.Of(f.Client).ReportFailedSaves(f.ctx, report)
 			told = err != nil || report.Count > 0
@@ -168,7 +178,7 @@ func (f *openFiles) resave(ctx context.Context) {
 func (f *openFiles) keepAtLast() {
 	for {
 		f.keepWaiting()
-		if report, err := write.Report(f.keeper.dir); err == nil && report.Count > 0 {
+		if report, err := f.keeper.report(); err == nil && report.Count > 0 {
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(f.ctx), tendEvery)
 			_ = admin.Of(f.Client).ReportFailedSaves(ctx, report) // The next mount with this spool tries again.
 			cancel()

@@ -367,3 +367,19 @@ func TestTheTimersLeaveAFileAloneOnceItHasEnded(t *testing.T) {
 	}
 	r.kept(m, "result")
 }
+
+func TestASaveThatTheSpoolHasRefusedIsShownAndRefusesATakeOverAtOnce(t *testing.T) {
+	r := newRig(t)
+	r.committed(r.other.Mkdir(t.Context(), "/run", client.MkdirOptions{}))
+	m := r.relay(Config{})
+	r.refuseToKeep(m.mounted)
+	r.fails(r.refusedFile(m.mounted, "log").Close(), syscall.EDQUOT)
+	r.awaitReleases(m.mounted)
+	r.await("the status shows it", func() bool {
+		findings := health.Survey(t.Context(), r.cluster.Config(r.cluster.Admin)).Findings
+		return strings.Contains(fmt.Sprint(findings), "/run/log only in a mount's memory")
+	})
+	if err := m.start(m.config); err == nil || !strings.Contains(err.Error(), "make room in the spool") {
+		t.Errorf("the take-over gave %v", err)
+	}
+}

@@ -49,12 +49,10 @@ func (f *fileCalls) link(ctx context.Context, source, dir *node, name string) (*
 	if err := f.files.awaitCloses(ctx, source.id); err != nil {
 		return nil, err
 	}
-	var file *openFile
 	var hold *handle // It keeps the source from being finished before the clone is noted.
 	f.table.locked(func() {
 		if source.file != nil && source.file.writers > 0 {
-			file = source.file
-			hold = &handle{file: file, flags: syscall.O_WRONLY}
+			hold = &handle{file: source.file, flags: syscall.O_WRONLY}
 			f.addHandle(hold, source)
 		}
 	})
@@ -65,7 +63,7 @@ func (f *fileCalls) link(ctx context.Context, source, dir *node, name string) (*
 		return nil, noRoom(err)
 	}
 	state := f.table.stateOf(source)
-	if state.at.GetUnfinished() && (file == nil || state.at.GetDeadWriters() > 0) {
+	if state.at.GetUnfinished() && (hold == nil || state.at.GetDeadWriters() > 0) {
 		now, err := f.askWriters(ctx, source)
 		if err != nil {
 			return nil, err
@@ -78,8 +76,8 @@ func (f *fileCalls) link(ctx context.Context, source, dir *node, name string) (*
 	if err != nil {
 		return nil, err
 	}
-	if file != nil {
-		f.table.locked(func() { file.clones, file.outranClones = append(file.clones, s.ref()), false })
+	if hold != nil {
+		f.table.locked(func() { hold.file.clones, hold.file.outranClones = append(hold.file.clones, s.ref()), false })
 	}
 	return f.names.adoptNew(dir, name, s), nil
 }

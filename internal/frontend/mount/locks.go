@@ -30,8 +30,8 @@ import (
 //   - When a lock is released, what was written to the file is saved first, or else never. So is any other file
 //     whose save has failed while a lock was held, since nothing says which files a lock is for.
 //   - A request for a lock that fails leaves its owner with no more than it had.
-//   - A lost lock is given up only after all the unsaved writes of its user have been dropped (authors.go). Until
-//     then the SDK refuses that user's writes, so nothing that was done under the lock lands after it.
+//   - A lost lock is given up only after all the mount's unsaved writes have been set aside. Until
+//     then the SDK refuses every write, so nothing that was done under the lock lands after it.
 //     That holds too while it is unknown whether a lock that has been released was lost before.
 //   - A release that a signal has left running ends before its owner's next request, which hears of a failure.
 //   - No mutex is held while a request waits for a lock, or while the kernel is notified.
@@ -44,7 +44,7 @@ var errUnconfirmed = fmt.Errorf("the lock will be released, but it may have been
 // SetLk takes or releases a lock, and never waits for another owner.
 func (f *fileLocks) SetLk(signal <-chan struct{}, in *fuse.LkIn) fuse.Status {
 	c := f.changing(signal, in.Caller)
-	return c.end(lockError(f.setLock(c, nil, in)))
+	return c.end(lockError(f.setLock(c, nil, in, nil)))
 }
 
 // SetLkw is the one request that a signal ends at once. It first asks without waiting, and a signal leaves that
@@ -56,7 +56,11 @@ func (f *fileLocks) SetLkw(signal <-chan struct{}, in *fuse.LkIn) fuse.Status {
 	trying, waiting := f.begin(signal, f.timing.interruptLook, syscall.EINTR), f.begin(signal, 0, syscall.EINTR)
 	trying.began, waiting.began = 0, 0
 	defer trying.end(nil)
-	err := f.setLock(trying, waiting, in)
+	place := f.holders.takePlace(in.Unique)
+	err := f.setLock(trying, waiting, in, &place)
+	if err != nil && place != 0 && f.kernel().Pausing() {
+		f.holders.keepPlace(in.Unique, place)
+	}
 	if trying.Err() != nil {
 		<-waiting.Done() // The same signal ends both, in either order, and only that of waiting makes it EINTR.
 	}
@@ -115,7 +119,7 @@ func (f *fileLocks) GetLk(signal <-chan struct{}, in *fuse.LkIn, out *fuse.LkOut
 }
 
 // setLock waits for an owner that is in the way for as long as waiting lasts, unless that is nil.
-func (f *fileLocks) setLock(ctx, waiting context.Context, in *fuse.LkIn) error {
+func (f *fileLocks) setLock(ctx, waiting context.Context, in *fuse.LkIn, place *uint64) error {
 	h := f.table.handle(in.Fh)
 	n, want := h.node, lockOptions(in.Lk)
 	o := f.holders.use(f.conn, h, in, in.Lk.Typ != syscall.F_UNLCK)
@@ -127,7 +131,6 @@ func (f *fileLocks) setLock(ctx, waiting context.Context, in *fuse.LkIn) error {
 	if err != nil {
 		return err
 	}
-	f.noteLocker(o, h, in.Uid)
 	flock := in.LkFlags&fuse.LK_FLOCK != 0
 	f.table.locked(func() {
 		for other := range n.handles { // An fcntl lock counts for all of its process's descriptors.
@@ -152,15 +155,15 @@ func (f *fileLocks) setLock(ctx, waiting context.Context, in *fuse.LkIn) error {
 	}
 	if !lockranges.Equal(lockranges.With(held, want.Range()), lockranges.Strongest(held, want.Range())) {
 		// A signal must not have other files set aside.
-		f.holders.beginRelease(o, func() error { f.files.settleFailures(f.ctx, o.lock.User()); return nil })
+		f.holders.beginRelease(o, func() error { f.files.settleFailures(f.ctx); return nil })
 		if err := f.holders.awaitRelease(ctx, o); err != nil {
 			return err
 		}
 	}
-	err = f.acquire(ctx, h, o, want)
+	err = f.acquire(ctx, h, o, want, nil)
 	if errors.Is(err, client.ErrBusy) && waiting != nil {
 		want.Wait = true
-		err = f.acquire(waiting, h, o, want)
+		err = f.acquire(waiting, h, o, want, place)
 	}
 	if err != nil {
 		return err
@@ -190,11 +193,15 @@ func (f *fileLocks) giveBack(ctx context.Context, o *owner, granted *api.LockRan
 	return err
 }
 
-func (f *fileLocks) acquire(ctx context.Context, h *handle, o *owner, want client.LockOptions) error {
-	if len(o.lock.Held()) > 0 {
-		return o.lock.Acquire(ctx, requestFor(nil, want))
+func (f *fileLocks) acquire(ctx context.Context, h *handle, o *owner, want client.LockOptions, place *uint64) error {
+	take := func(file *api.Ref) error {
+		request := requestFor(file, want)
+		request.Place = place
+		return o.lock.Acquire(ctx, request)
 	}
-	take := func(file *api.Ref) error { return o.lock.Acquire(ctx, requestFor(file, want)) }
+	if len(o.lock.Held()) > 0 {
+		return take(nil)
+	}
 	err := f.atLocksOf(ctx, h, take)
 	if errors.Is(err, api.Code_STALE) {
 		if err := f.seekRestored(ctx, h.node); err != nil {
@@ -245,7 +252,7 @@ func (f *fileLocks) unlock(ctx context.Context, n *node, o *owner, bytes client.
 	var unsaved error
 	if f.holders.holdsAny(o) {
 		unsaved = f.files.saveOrSetAside(ctx, n)
-		f.files.settleFailures(ctx, o.lock.User())
+		f.files.settleFailures(ctx)
 	}
 	return errors.Join(unsaved, f.release(ctx, o, bytes.Range()))
 }
@@ -256,18 +263,18 @@ func (f *fileLocks) release(ctx context.Context, o *owner, r *api.LockRange) err
 	if len(o.lock.Held()) == 0 {
 		return nil
 	}
-	fence, user := o.lock.Fence(), o.lock.User()
+	fence := o.lock.Fence()
 	err := o.lock.Release(ctx, r)
 	if unanswered(err) {
-		go f.awaitVerdict(fence, user)
+		go f.awaitVerdict(fence)
 		return errUnconfirmed
 	}
 	defer fence.Close()
 	if !errors.Is(err, client.ErrFenced) {
 		return err
 	}
-	f.files.setAllAside(user, err)
-	// An owner that gives up only a part still counts on the rest, so its user stays fenced.
+	f.files.setAllAside(err)
+	// An owner that gives up only a part still counts on the rest, so the mount stays fenced.
 	if len(lockranges.Without(o.lock.Held(), r)) == 0 {
 		_ = o.lock.Close(ctx) // It fails as Release did.
 	}
@@ -288,19 +295,18 @@ func (f *openFiles) saveOrSetAside(ctx context.Context, n *node) (unsaved error)
 
 // noteFailure follows a save that a program has asked for.
 func (f *openFiles) noteFailure(file *openFile, err error) {
-	if err != nil && f.locks.underLock(file) {
+	if err != nil && f.locks.anyLock() {
 		f.table.locked(func() { file.failedUnderLock = true })
 	}
 }
 
-// settleFailures comes before a user's lock is released or weakened.
-// Each of that user's saves that has failed under a lock is made now or never.
-func (f *openFiles) settleFailures(ctx context.Context, user uint32) {
+// settleFailures comes before a lock is released or weakened.
+// Each save that has failed under a lock is made now or never.
+func (f *openFiles) settleFailures(ctx context.Context) {
 	files := f.allFiles()
 	f.table.locked(func() {
 		files = slices.DeleteFunc(files, func(file *openFile) bool { return !file.failedUnderLock })
 	})
-	files = slices.DeleteFunc(files, func(file *openFile) bool { return !conn.Binds(user, f.authorsOf(file)) })
 	var err error
 	for _, file := range files {
 		if !unanswered(err) { // One timeout is enough.
@@ -313,12 +319,12 @@ func (f *openFiles) settleFailures(ctx context.Context, user uint32) {
 }
 
 // awaitVerdict follows a release that no server has answered.
-// The user's writes stay fenced until one tells whether the lock had been lost.
-func (f *fileLocks) awaitVerdict(fence *client.Fence, user uint32) {
+// The mount's writes stay fenced until one tells whether the lock had been lost.
+func (f *fileLocks) awaitVerdict(fence *client.Fence) {
 	for retry.Sleep(f.ctx, verdictPause) {
 		err := fence.Check(f.ctx)
 		if errors.Is(err, client.ErrFenced) {
-			f.files.setAllAside(user, err)
+			f.files.setAllAside(err)
 		} else if err != nil {
 			continue
 		}
@@ -327,23 +333,20 @@ func (f *fileLocks) awaitVerdict(fence *client.Fence, user uint32) {
 	}
 }
 
-func (f *openFiles) setAllAside(user uint32, why error) {
+func (f *openFiles) setAllAside(why error) {
 	for _, file := range f.allFiles() {
-		f.setAsideFor(user, file, why)
+		f.setAside(file, why)
 	}
 }
 
 // setAside sees to it that a file's unsaved writes, if it has any, are never saved. They are kept on this machine.
-func (f *openFiles) setAside(file *openFile, why error) { f.setAsideFor(conn.NoUser, file, why) }
-
-// setAsideFor is setAside, if a user's locks bind those writes.
-func (f *openFiles) setAsideFor(user uint32, file *openFile, why error) {
+func (f *openFiles) setAside(file *openFile, why error) {
 	f.collectPages(file)
 	if f.lock(context.WithoutCancel(f.ctx), file) != nil {
 		return // It is closing, and has no unsaved writes.
 	}
 	defer file.mu.Unlock()
-	if file.state != dirty && file.state != failed || !conn.Binds(user, f.authorsOf(file)) {
+	if file.state != dirty && file.state != failed {
 		return
 	}
 	f.withdraw(file)
@@ -370,6 +373,9 @@ func (f *fileLocks) unlockAtRelease(ctx context.Context, n *node, owners []*owne
 		f.holders.done(o)
 	}
 }
+
+// anyLock reports whether a lock is held on this mount, or is being asked for.
+func (f *fileLocks) anyLock() bool { return f.holders.inUse() }
 
 func (f *fileLocks) endingWith(h *handle) []*owner { return f.holders.endingWith(h) }
 

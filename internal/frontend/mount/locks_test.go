@@ -3,6 +3,7 @@
 package mount
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -695,4 +696,19 @@ func TestALockShowsThatItsFileHasLostItsName(t *testing.T) {
 	if info.Nlink != 0 {
 		t.Errorf("it has %d links", info.Nlink)
 	}
+}
+
+// A release waits for its mount's writes, and one of those may be waiting for whoever asks.
+func TestAQuestionAboutWritersDoesNotWaitForTheReleaseOfALock(t *testing.T) {
+	r := newLoneRig(t)
+	m := r.mount(Config{})
+	file := r.open(m.at("f"), os.O_CREATE, "text")
+	r.ok(flock(file, unix.LOCK_EX))
+	_, land := m.fs.conn.BeginWrite(t.Context())
+	defer land()
+	r.ok(file.Close())
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	got, _, err := r.other.ReadFile(ctx, "/f")
+	r.same("/f", got, err, "text")
 }

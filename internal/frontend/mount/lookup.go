@@ -3,6 +3,7 @@
 package mount
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"syscall"
@@ -96,6 +97,8 @@ func (f *fileNames) lookupInMemory(in *fuse.InHeader, name string, out *fuse.Ent
 	case n != nil && n.knowsDirectory(s): // Nearly every lookup is like this.
 		n.foundAt(s)
 		t.countLookup(n)
+	case n != nil && n.isReplacedBy(s, attrsOf(s.Entry, f.owner)): // See keepMountPoint.
+		return answer, nil, false
 	default:
 		n = f.adoptFor(in.Pid, dir, name, s, attrsOf(s.Entry, f.owner))
 		n.answered(answer, time.Now())
@@ -112,8 +115,9 @@ func (n *node) knowsDirectory(s sight) bool {
 	if n.kind != syscall.S_IFDIR || string(n.id) != string(s.GetId()) {
 		return false
 	}
-	// A token that only passes through a directory is told of its mode, but not of its changes.
-	return s.GetChanged() <= n.at.GetChanged() && s.GetMode() == n.at.GetMode()
+	// A token that only passes through a directory is told of its mode and owners, but not of its changes.
+	same := func(attr string) bool { return bytes.Equal(s.GetAttrs()[attr], n.at.GetAttrs()[attr]) }
+	return s.GetChanged() <= n.at.GetChanged() && s.GetMode() == n.at.GetMode() && same(api.UIDAttr) && same(api.GIDAttr)
 }
 
 // letKernelKeep gives an answer to the walker its timeouts, if the lease allows. It returns the time after which they
@@ -178,10 +182,18 @@ func (f *fileNames) lookup(ctx context.Context, dir *node, name string, thread u
 			return nil, err
 		}
 	}
-	var n *node
 	a := attrsOf(s.Entry, f.owner)
+	n, err := f.keepMountPoint(ctx, dir, name, s, a)
+	if err != nil {
+		return nil, err
+	}
 	f.table.locked(func() {
-		n = f.adoptFor(thread, dir, name, s, a)
+		if n != nil && f.table.nodes[n.number] == n {
+			f.table.countLookup(n)
+			f.writers.join(n)
+		} else {
+			n = f.adoptFor(thread, dir, name, s, a)
+		}
 		n.answered(answer, asked)
 		f.table.noteFind(thread, s)
 	})
@@ -297,7 +309,11 @@ func (f *fileNames) lookBy(ctx context.Context, n *node, ask finder) (sight, err
 	s := sightOf(answer)
 	a := attrsOf(s.Entry, f.owner)
 	f.table.locked(func() {
-		if !n.standsFor(s, a) {
+		switch {
+		case n.standsFor(s, a):
+		case n.isFileOf(s, a):
+			n.outdated = true // It keeps its name, on which something may be mounted.
+		default:
 			f.table.unname(n)
 		}
 		n.learn(s, a)
@@ -320,10 +336,24 @@ func (n *node) standsFor(s sight, a attrs) bool {
 	return !n.shifted && (s.version < n.ref.Version || a.equal(n.attrs))
 }
 
+// answersFor is standsFor, for the node that has the name.
+func (n *node) answersFor(s sight, a attrs) bool { return !n.outdated && n.standsFor(s, a) }
+
+// isFileOf reports whether n is of the same regular file as s, whatever has changed in that.
+func (n *node) isFileOf(s sight, a attrs) bool {
+	return n.kind == syscall.S_IFREG && a.isFile() && n.id == s.id()
+}
+
 // adopt counts a lookup of the node that stands for s under a name. It runs under the table's mutex.
 func (f *fileNames) adopt(dir *node, name string, s sight, a attrs) *node {
 	n := f.table.child(dir, name)
-	if n != nil && n.standsFor(s, a) {
+	fits := n != nil && n.answersFor(s, a)
+	if written := f.table.writtenNode(nameIn(dir, name, a.kind()), s, a); written != nil && !(fits && len(n.handles) > 0) {
+		n, fits = written, true // All opens are to share its pages and its size.
+		n.outdated = false
+		f.table.setName(n, dir, name)
+	}
+	if fits {
 		n.learn(s, a)
 	} else {
 		n = f.table.nodeFor(dir, s, a)

@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/client/admin"
 	"github.com/coppicefs/coppice/internal/lab/known"
@@ -633,13 +634,26 @@ func TestARunningProgramCanReadItselfAfterARewrite(t *testing.T) {
 	r.shows(m.at("sh"), "the next release")
 }
 
-func TestAProgramCanOpenItsInputAgainAfterARewrite(t *testing.T) {
+// Its descriptor keeps the old bytes, and Linux has no second inode for such a name.
+func TestAnInputThatIsOpenedAgainAfterARewriteIsRefused(t *testing.T) {
 	r := newLoneRig(t)
-	r.needDescriptors()
 	r.replace("/f", "first")
-	cat := exec.Command("cat", "/dev/stdin")
-	cat.Stdin = r.openToRead(r.mount(Config{}).at("f"))
+	input := r.openToRead(r.mount(Config{timing: timing{bystander: bystanderPause}}).at("f"))
+	_, err := unix.FcntlInt(input.Fd(), unix.F_SETFD, 0) // It is inherited, as standard input is.
+	r.ok(err)
 	r.replace("/f", "second")
-	got, err := cat.Output()
-	r.same("/dev/stdin", got, err, "first")
+	_, err = os.ReadFile(fmt.Sprint("/dev/fd/", input.Fd()))
+	r.fails(err, syscall.ESTALE)
+	r.reads(input, "first")
+}
+
+func TestADirectoryAboveATokensPathIsNotKnownOnceItHasAnotherOwner(t *testing.T) {
+	seen := func(uid, gid string) sight {
+		owners := map[string][]byte{api.UIDAttr: []byte(uid), api.GIDAttr: []byte(gid)}
+		return sight{Entry: &api.Entry{Kind: api.Kind_DIRECTORY, Id: []byte("id"), Attrs: owners}}
+	}
+	n := &node{id: "id", kind: syscall.S_IFDIR, nodeState: nodeState{at: seen("1", "2")}}
+	if !n.knowsDirectory(seen("1", "2")) || n.knowsDirectory(seen("3", "2")) || n.knowsDirectory(seen("1", "3")) {
+		t.Error("it does not go by the owner and the group")
+	}
 }

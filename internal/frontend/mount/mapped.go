@@ -3,7 +3,7 @@
 package mount
 
 // What a program writes through a shared mapping stays in the kernel's pages. The mount hears of it only by a
-// write-back: at msync, close and munmap, when it has the pages dropped, or whenever the kernel likes.
+// write-back: at msync, close and munmap, when it asks for one or has the pages dropped, or whenever the kernel likes.
 //
 // Invariants:
 //   - The kernel keeps no copy of a page whose write-back fails. So no outage, quota or lost lock refuses one: it is
@@ -15,18 +15,19 @@ package mount
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/retry"
+	"github.com/coppicefs/coppice/internal/frontend/kernelnames"
 	"github.com/coppicefs/coppice/internal/sdk/write"
 )
 
 // writeBack takes pages that a mapping has changed.
 func (f *fileCalls) writeBack(ctx context.Context, h *handle, data []byte, offset int64) error {
-	file := h.file
-	file.mu.Lock()
+	file, _ := f.table.lockToWrite(context.WithoutCancel(ctx), h) // It cannot fail.
 	defer file.mu.Unlock()
 	f.becomeLive(ctx, file)
-	f.noteMappers(file)
 	file.written = true
 	f.noteWrite(h)
 	err := f.holdPages(ctx, h, data, offset)
@@ -81,5 +82,23 @@ func (f *openFiles) collectPages(file *openFile) {
 	})
 	for _, number := range numbers {
 		f.kernel().InodeNotify(number, 0, 0) // It waits for the write-back of each page that it drops.
+	}
+}
+
+// tendMappings has the kernel write changed pages back in time for the timer's save. Linux alone waits for 30 s.
+// To drop the pages would have every large mapping read again, so a helper process syncs the mount: see shorten.go.
+func (f *openFiles) tendMappings() {
+	for retry.Sleep(f.ctx, f.timing.writeBack) {
+		var device uint64
+		f.table.locked(func() {
+			for id := range f.table.files {
+				if slices.ContainsFunc(f.table.open[id], (*node).mayHaveDirtyPages) {
+					device = f.table.device
+				}
+			}
+		})
+		if device != 0 && deviceOf(f.dir) == device {
+			_ = kernelnames.WriteBack(f.ctx, f.dir) // If that fails, it is left to the kernel.
+		}
 	}
 }

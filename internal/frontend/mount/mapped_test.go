@@ -265,8 +265,10 @@ func TestAFileWhosePagesTheSpoolHasRefusedIsNeverFinished(t *testing.T) {
 	file := r.open(m.at("f"), 0, "")
 	p := r.mapShared(file)
 	r.ok(os.RemoveAll(m.spool))
+	r.write(m.spool, "") // It cannot be made again.
 	p.fill(19, "n")
-	r.fails(p.sync(), syscall.ENOENT)
+	r.fails(p.sync(), syscall.ENOTDIR)
+	r.ok(os.Remove(m.spool))
 	r.fails(p.sync(), syscall.EIO)
 	r.ok(p.end())
 	r.fails(file.Close(), syscall.EIO)
@@ -285,4 +287,23 @@ func TestATimeThatIsSetAfterWritesThroughAMappingStays(t *testing.T) {
 	if got := r.stat(m.at("f")).ModTime(); !got.Equal(set) {
 		t.Fatal("the time is", got)
 	}
+}
+
+func TestTheTimerSavesWhatAMappingHasChanged(t *testing.T) {
+	r := newLoneRig(t)
+	m := r.mount(Config{timing: timing{writeBack: 50 * time.Millisecond}})
+	r.replace("/f", "old")
+	file, err := os.OpenFile(m.at("f"), os.O_RDWR, 0)
+	r.ok(err)
+	pages, err := syscall.Mmap(int(file.Fd()), 0, 3, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_SHARED)
+	r.ok(errors.Join(err, file.Close())) // The helper's close of a copy of the descriptor would save the pages too.
+	defer func() { r.ok(syscall.Munmap(pages)) }()
+	r.storeIn(pages, "new")
+	// Linux itself would write them back after half a minute, so that must not count.
+	r.await("the mount asks for the pages", func() bool { return isRunning("(*openFiles).tendMappings", "kernelnames.WriteBack") })
+	r.await("they are saved", func() bool {
+		m.attend()
+		data, _, _ := r.other.WithUnfinished().ReadFile(t.Context(), "/f")
+		return string(data) == "new"
+	})
 }

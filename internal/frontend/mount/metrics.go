@@ -3,6 +3,7 @@
 package mount
 
 import (
+	"errors"
 	"net/http"
 	"sync/atomic"
 	"syscall"
@@ -12,19 +13,37 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/sys/unix"
 
+	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/sdk/write"
 )
 
-// failures counts the requests that have failed, by their errno.
-type failures [256]atomic.Uint64
-
-func (f *failures) add(errno syscall.Errno) { f[uint8(errno)].Add(1) }
-
-// HasFailedCalls reports whether any system call has failed for want of an answer, or of sound data.
-func (m *Mount) HasFailedCalls() bool {
-	f := &m.fs.failures
-	return f[syscall.EIO].Load()+f[syscall.EHOSTDOWN].Load()+f[syscall.ETIMEDOUT].Load() > 0
+// failures counts the requests that have failed.
+type failures struct {
+	byErrno [256]atomic.Uint64
+	untrue  atomic.Bool // A request's error has said nothing about the tree.
 }
+
+func (f *failures) add(err error, errno syscall.Errno) {
+	f.byErrno[uint8(errno)].Add(1)
+	if !isTrueAnswer(err, errno) {
+		f.untrue.Store(true)
+	}
+}
+
+// isTrueAnswer reports whether a pinned mount's error tells what its version holds, or what the caller may do there.
+func isTrueAnswer(err error, errno syscall.Errno) bool {
+	if errors.Is(err, api.Code_DENIED) {
+		return api.IsBeyondGrants(err)
+	}
+	switch errno {
+	case syscall.EIO, syscall.EHOSTDOWN, syscall.ETIMEDOUT, syscall.ESTALE, syscall.EDQUOT, syscall.EMFILE, syscall.ENFILE, syscall.ENOSPC:
+		return false
+	}
+	return !errors.Is(err, api.Code_NEEDS_UPGRADE) && !errors.Is(err, api.Code_BUSY)
+}
+
+// HasFailedCalls reports whether any system call to a pinned mount has gone without a true answer.
+func (m *Mount) HasFailedCalls() bool { return m.fs.failures.untrue.Load() }
 
 // Metrics returns a handler for Prometheus. It waits for no server, and tells no file's name.
 func (m *Mount) Metrics() http.Handler {
@@ -69,8 +88,8 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	counter("store_read_bytes_total", "Bytes of large files that were fetched from the store.", traffic.Read)
 	counter("store_written_bytes_total", "Bytes of large files that were stored.", traffic.Written)
 	counter("store_failures_total", "Attempts to fetch or store a part of a file that failed.", traffic.Failures)
-	for errno := range c.failures {
-		if count := c.failures[errno].Load(); count > 0 {
+	for errno := range c.failures.byErrno {
+		if count := c.failures.byErrno[errno].Load(); count > 0 {
 			labels := prometheus.Labels{"errno": unix.ErrnoName(syscall.Errno(errno))}
 			tell(prometheus.CounterValue, "errors_total", "Requests of the kernel that failed.", count, labels)
 		}

@@ -81,6 +81,9 @@ func (f *fileNames) Mkdir(signal <-chan struct{}, in *fuse.MkdirIn, name string,
 	c := f.changing(signal, in.Caller)
 	dir := f.table.node(in.NodeId)
 	n, err := f.make(c, dir, name, newAttrs(in.Owner, syscall.S_IFDIR|in.Mode&permissions))
+	if err == nil {
+		f.deletes.Made(learnerOf(in.Caller), string(n.id), f.table.stateOf(n).at.GetAttached())
+	}
 	return c.endWithEntry(n, err, out)
 }
 
@@ -168,7 +171,7 @@ func (f *fileNames) Rename(signal <-chan struct{}, in *fuse.RenameIn, oldName, n
 		s, err := f.commit(c, from, append(guards, op), n, victim)
 		f.touched(to, s)
 		if err == nil {
-			f.deletes.Moved(moverOf(in.Caller), string(s.id()), s.version)
+			f.deletes.Moved(learnerOf(in.Caller), string(s.id()), s.version)
 		}
 		if err == nil && n != nil && n.id == s.id() {
 			f.table.locked(func() {

@@ -17,6 +17,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/lab/known"
 )
 
 func TestLookupsAreNotStale(t *testing.T) {
@@ -180,6 +181,23 @@ func TestACopyOfALinkCanBeWritten(t *testing.T) {
 	r.moves("/run", "/moved")
 	r.moves("/moved/g", "/g")
 	r.fails(os.WriteFile(m.at("g"), nil, 0o644), syscall.EPERM)
+}
+
+// The link's readers may have no right to see the directory of its source.
+func TestALinkDoesNotTellThePathOfItsSource(t *testing.T) {
+	known.Bug(t)
+	r := newRig(t)
+	m := r.mount(Config{})
+	r.ok(os.Mkdir(m.at("patients"), 0o700))
+	r.write(m.at("patients/f"), "text")
+	r.ok(os.Link(m.at("patients/f"), m.at("public")))
+	link, err := r.other.Stat(t.Context(), "/public")
+	r.ok(err)
+	for name, value := range link.GetAttrs() {
+		if strings.Contains(string(value), "patients") {
+			t.Errorf("its attribute %s is %s", name, value)
+		}
+	}
 }
 
 func TestTheConditionsOfAnXattrHoldBetweenMounts(t *testing.T) {

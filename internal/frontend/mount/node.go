@@ -87,6 +87,7 @@ type nodeState struct {
 	looked    time.Time // A server was last asked about the entry then.
 
 	displacedHere bool // If the entry turns out to be gone, it was this mount that took its name.
+	outdated      bool // It has learnt attributes that the kernel may lack, so a lookup is to give another node.
 	diverged      bool // The file has changed other than by appends, so its readers stay with what they have.
 	paged         bool // The kernel may have pages of it.
 	// shifted means that it has moved on to bytes that the kernel did not write through it.

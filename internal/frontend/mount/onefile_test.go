@@ -32,6 +32,9 @@ var storyScopes = []struct {
 	{"rivals", "a1 trunc; b1 trunc", 3, [][]onefile.Story{
 		onefile.Steps("a1 b1", "header", "write", "at1 sync", "at0 sync", "close"),
 	}},
+	{"lockers-that-empty", "a1 trunc; b1 trunc", 3, [][]onefile.Story{
+		onefile.Steps("a1 b1", "lock write", "lock write write close", "write sync", "unlock", "close"),
+	}},
 	{"ranks", "a1 trunc; b1 trunc; a1 header at1 sync", 2, [][]onefile.Story{
 		onefile.Steps("a1 b1", "header", "at2", "at0 sync", "cut", "lock", "close"),
 	}},
@@ -41,6 +44,11 @@ var storyScopes = []struct {
 		onefile.Steps("b1", "trunc write close", "open empty write close"),
 		onefile.Steps("b", "truncate"),
 		onefile.Steps("c1", "open empty write close"),
+	}},
+	{"one-mount", "c put; a1 open; b1 trunc write close", 3, [][]onefile.Story{
+		onefile.Steps("a1", "lock", "at1", "close"),
+		onefile.Steps("a2", "open", "trunc", "lock", "at2", "close"),
+		onefile.Steps("a", "cat"),
 	}},
 	{"removals", "c put; a1 open; b1 open", 3, [][]onefile.Story{
 		onefile.Steps("a1", "at0 sync", "close"),
@@ -190,6 +198,10 @@ func TestStoriesThatHaveBrokenAPromise(t *testing.T) {
 		"a locker whose restored file another has changed":      "a1 open lock; c rm restore; b1 open at0 close; a1 at2 close",
 		"a shared file that is emptied in the trash":            "c put; a1 open at0 sync; b1 open at1 sync; c rm; a1 empty close; b1 close; c restore",
 		"emptied just after another's close":                    "a1 open; b1 open at1 sync; a1 exit; b1 empty at2 close",
+		"an emptier's lock in a removed file":                   "a1 trunc; b1 trunc; a1 lock; b1 close; c rmdir; a1 write",
+		"a reader's lock of a removed file that was closed":     "a1 open; a2 read; a1 at1; c rmdir; a1 exit; a2 lock",
+		"an appender beside a later opener":                     "a1 log; b truncate; a2 open; a1 write sync; a2 at1",
+		"a restored file beside a later opener":                 "a1 trunc write sync; c rm restore; a2 open; a1 write sync; a2 at2",
 		"a displaced file is no scratch file":                   "a1 open; b1 trunc write close; a rm; a1 at0",
 	} {
 		t.Run(name, func(t *testing.T) { keepsPromises(t, story) })
@@ -222,6 +234,16 @@ func searchStories(t *testing.T, scope onefile.Scope) {
 func TestStoryOfARemovedFileThatALockerEmpties(t *testing.T) {
 	known.Bug(t)
 	keepsPromises(t, "a1 trunc; b1 trunc close; b2 trunc; a1 lock; c rm; a1 empty; b2 close; a1 write")
+}
+
+func TestStoryOfALockAfterTwoRestores(t *testing.T) {
+	known.Bug(t)
+	keepsPromises(t, "c put; a1 open; c rm restore revert; a1 at0 lock")
+}
+
+func TestStoryOfARemovedFileThatIsRewrittenBesideAnotherWriter(t *testing.T) {
+	known.Bug(t)
+	keepsPromises(t, "a1 trunc; b1 trunc cut; a2 open; a rm; a2 empty at0")
 }
 
 // TestLongStoriesAtRandom goes deeper than the search. More seeds are for finding leads: see journal/every-short-story.md.

@@ -5,6 +5,7 @@ package mount
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -21,7 +22,8 @@ const maxRaces = 64
 type handle struct {
 	number uint64
 	node   *node
-	file   *openFile // It is nil unless the handle may write.
+	// file is nil unless the handle may write. Changing it takes the table's mutex, and the mu of both: see unite.go.
+	file   *openFile
 	flags  uint32
 	opener fuse.Caller
 	direct bool // Its reads and writes bypass the page cache.
@@ -29,6 +31,10 @@ type handle struct {
 	needsCache bool
 	// dropsPages has the kernel drop the node's pages at this open.
 	dropsPages bool
+	// mayWalkAgain means that Linux would answer ESTALE from this open by looking the file up once more.
+	mayWalkAgain bool
+
+	failedWrite atomic.Pointer[failedWrite]
 
 	// These are under the table's mutex.
 	locker         bool // A lock has been asked for that covers it.
@@ -106,6 +112,7 @@ func (f *fileCalls) create(
 	}
 	h.file = file
 	h.role.Sized = in.Flags&syscall.O_TRUNC != 0
+	h.role.Emptied = h.role.Sized
 	f.table.locked(func() {
 		n := f.adoptCreated(dir, name, s, p)
 		if p != nil {
@@ -131,9 +138,10 @@ func (f *fileCalls) openRival(ctx context.Context, dir *node, name string, in *f
 	case n.kind == syscall.S_IFDIR:
 		err = syscall.EISDIR
 	case n.kind != syscall.S_IFREG || (f.AllowOther && !f.table.stateOf(n).attrs.admits(h)):
+		f.table.noteRetry(in.Pid)
 		err = syscall.ESTALE
 	default:
-		err = f.open(ctx, n, h, sight{}, in.Uid != 0)
+		err = f.open(ctx, n, h, sight{}, dropsSetID(in.Caller))
 	}
 	if err != nil {
 		f.names.Forget(n.number, 1)
@@ -150,7 +158,7 @@ func (f *fileCalls) Open(signal <-chan struct{}, in *fuse.OpenIn, out *fuse.Open
 	} else {
 		c = f.looking(signal, in.Pid)
 	}
-	if err := f.names.refusePart(c, f.table.node(in.NodeId), in.Flags); err != nil {
+	if err := f.names.refusePart(c, f.table.node(in.NodeId), in); err != nil {
 		return c.end(err)
 	}
 	h := f.newHandle(in.Flags, in.Caller)
@@ -207,31 +215,41 @@ func (f *fileCalls) addWriter(ctx context.Context, n *node, h *handle) error {
 	}
 	if f.table.stateOf(n).file == nil {
 		f.files.seeFinished(ctx, n)
+		if err := f.files.leadAppenders(ctx, n); err != nil {
+			return err
+		}
 	}
-	for !f.joinWriters(n, h) {
+	for {
+		if joined, err := f.joinWriters(n, h); joined || err != nil {
+			return err
+		}
 		if err := f.files.awaitCloses(ctx, n.id); err != nil {
 			return err
 		}
 		f.files.seeFinished(ctx, n)
 	}
-	return nil
 }
 
 // joinWriters reports false if the file's last writer has gone, and its finish must be waited for.
-func (f *fileCalls) joinWriters(n *node, h *handle) bool {
+func (f *fileCalls) joinWriters(n *node, h *handle) (bool, error) {
 	f.table.mu.Lock()
 	defer f.table.mu.Unlock()
+	// Another node has been opened for writing since n was looked up, and both may come to be mapped.
+	if h.mayWalkAgain && mayRead(h.flags) && len(n.handles) == 0 && f.table.writtenNode(n.name, n.at, n.attrs) != nil {
+		f.table.setFind(h.opener.Pid, lastFind{sight: n.at, refused: true})
+		return false, errSecondInode
+	}
 	f.noteOpener(n, h)
 	file := f.files.fileFor(n)
 	if file != nil && file.closing != nil {
-		return false
+		return false, nil
 	}
 	if file == nil {
 		file = newOpenFile(h.flags)
 		file.bytes = f.files.writes.Open(targetOf(n.at), f.files.writeOptions(file))
 		f.files.register(n, file)
 		for _, other := range f.table.open[n.id] {
-			if other.file == nil && other.at.compareBytes(n.at) == 0 {
+			if other.file == nil && other.at.compareBytes(n.at) == 0 && !other.isRunning() {
 				f.files.attach(other, file)
 			}
 		}
@@ -239,7 +257,7 @@ func (f *fileCalls) joinWriters(n *node, h *handle) bool {
 	h.file = file
 	f.files.attach(n, file)
 	f.addHandle(h, n)
-	return true
+	return true, nil
 }
 
 // addHandle runs under the table's mutex.
@@ -250,9 +268,7 @@ func (f *fileCalls) joinWriters(n *node, h *handle) bool {
 func (f *fileCalls) addHandle(h *handle, n *node) {
 	t := f.table
 	f.noteOpener(n, h)
-	if file := f.files.fileFor(n); file != nil {
-		f.files.attach(n, file)
-	}
+	f.files.join(n)
 	if h.number == 0 {
 		t.last++
 		h.number = t.last
@@ -295,12 +311,12 @@ func (f *fileCalls) describeHandle(h *handle, out *fuse.OpenOut) {
 
 // rewrite is O_TRUNC. The file is born again, so what other clients are writing to it does not mix with what follows.
 func (f *fileCalls) rewrite(ctx context.Context, h *handle, dropSetID bool) error {
-	file := h.file
 	if err := f.files.awaitFinishes(ctx); err != nil {
 		return err
 	}
 	ctx = conn.WaitingForRoom(ctx, roomWait)
-	if err := f.files.lock(ctx, file); err != nil {
+	file, err := f.table.lockFileAt(h.node, func(file *openFile) error { return f.files.lock(ctx, file) })
+	if err != nil {
 		return noRoom(err)
 	}
 	defer file.mu.Unlock()

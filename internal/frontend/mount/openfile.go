@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -25,8 +24,6 @@ const (
 // One that has lost its name lasts until its readers have gone too, since nothing else has its bytes.
 type openFile struct {
 	first *node // It was opened through this node, whose sight is the base of the unsaved writes.
-
-	authors atomic.Pointer[[]uint32] // See authors.go.
 
 	// These are under the table's mutex.
 	nodes   map[*node]bool
@@ -56,7 +53,8 @@ type openFile struct {
 	readToo   bool      // Its first descriptor may read. Many programs open a file so, and change nothing.
 	announced bool      // A save has made it unfinished, or may have.
 	written   bool      // Bytes have been written to it, so a close must tell if it is removed.
-	ofPart    bool      // Its entry has been told that bytes of an unfinished file were copied into it.
+	ofPart    bool      // Its entry has been told that it is only a part, as when bytes of an unfinished file were copied in.
+	toBePart  bool      // Its next save is to tell the entry that it is only a part.
 	lostStart bool      // Bytes that it had saved are lost, so every sync and close fails until it is emptied.
 	// outlivedLock means that a lock was released while the file had no name, and unsaved writes.
 	outlivedLock bool
@@ -88,8 +86,7 @@ func (f *openFiles) writeOptions(file *openFile) write.Options {
 	}
 	return write.Options{
 		Spool: f.Spool, KeepRecent: true, Settle: true, Saved: saved, Opened: opened, Locks: locks, Relock: relock,
-		Stays:   func() bool { return f.stays(file) },
-		Authors: func() []uint32 { return f.authorsOf(file) },
+		Stays: func() bool { return f.stays(file) },
 	}
 }
 
@@ -203,19 +200,28 @@ func (f *openFiles) lock(ctx context.Context, file *openFile) error {
 
 // lockFile returns the file that n shows with its mu held, or nil if there is none.
 func (f *openFiles) lockFile(ctx context.Context, n *node) (*openFile, error) {
-	for {
-		file := f.table.stateOf(n).file
-		if file == nil {
-			return nil, nil
-		}
-		if err := f.lock(ctx, file); err != nil {
+	return f.table.lockFileAt(n, func(file *openFile) error { return f.lock(ctx, file) })
+}
+
+// lockToWrite is lockFile for a handle that may write. It waits for as long as the context lasts.
+func (t *table) lockToWrite(ctx context.Context, h *handle) (*openFile, error) {
+	return t.lockFileAt(h.node, func(file *openFile) error { return file.mu.LockWithin(ctx) })
+}
+
+// lockFileAt is lockFile with any way to take the mu. The node and its handles stay with the file until Unlock.
+func (t *table) lockFileAt(n *node, lock func(*openFile) error) (*openFile, error) {
+	for file := t.stateOf(n).file; file != nil; {
+		if err := lock(file); err != nil {
 			return nil, err
 		}
-		if file.state != ended {
+		now := t.stateOf(n).file
+		if now == file {
 			return file, nil
 		}
 		file.mu.Unlock()
+		file = now
 	}
+	return nil, nil
 }
 
 // happen is step for a caller who holds no mutex.
@@ -226,8 +232,17 @@ func (f *openFiles) happen(ctx context.Context, file *openFile, e event) error {
 	if err := f.lockBetweenAppends(ctx, file); err != nil {
 		return err
 	}
-	defer file.mu.Unlock()
-	return f.step(ctx, file, e)
+	err := f.step(ctx, file, e)
+	file.mu.Unlock()
+	if err == nil {
+		f.uniteAfterSave(ctx, file)
+	}
+	return err
+}
+
+// uniteAfterSave is unite for a save that has succeeded, whatever becomes of this. The next lookup tries again.
+func (f *openFiles) uniteAfterSave(ctx context.Context, file *openFile) {
+	_ = f.unite(ctx, f.table.stateOf(file.first).at.id())
 }
 
 func (f *openFiles) filesOf(id entryID) (files []*openFile) {
@@ -324,6 +339,9 @@ func (f *openFiles) save(ctx context.Context, file *openFile, o write.SaveOption
 	if err != nil {
 		return err
 	}
+	if o.Partial {
+		file.ofPart, file.toBePart = true, false
+	}
 	file.unkept = nil
 	file.manual = false
 	file.outlivedLock = false
@@ -341,6 +359,7 @@ func (f *openFiles) save(ctx context.Context, file *openFile, o write.SaveOption
 
 // withMetadata adds the changes of attributes that wait for a save.
 func (f *openFiles) withMetadata(file *openFile, o write.SaveOptions) write.SaveOptions {
+	o.Partial = o.Partial || file.toBePart
 	if e := file.unsaved; e != nil {
 		o.Metadata = e.metadata(f.table.stateOf(file.first).attrs)
 		o.MtimeOfWrite = e.mtime != nil && *e.mtime == e.wrote
@@ -361,6 +380,9 @@ func (f *openFiles) recordSave(file *openFile, saved write.Saved) {
 	f.table.mu.Lock()
 	defer f.table.mu.Unlock()
 	file.noteName()
+	if file.displaced && !saved.Displaced { // It has come to another content.
+		file.ofPart = false
+	}
 	file.displaced = saved.Displaced && !saved.Gone
 	if file.displaced && saved.HadNews {
 		file.noteDisplaced()
@@ -456,9 +478,18 @@ func (f *openFiles) modified(file *openFile, dropSetID bool) {
 	})
 }
 
+// markAsPart has the next save leave the file unfinished, until it is emptied.
+func (f *openFiles) markAsPart(file *openFile) {
+	if !file.ofPart {
+		file.toBePart = true
+		file.state = rules[file.state].written
+		f.edit(file, func(*edits) {})
+	}
+}
+
 // join has n show the file that this mount is writing there, if any. It runs under the table's mutex.
 func (f *openFiles) join(n *node) {
-	if file := f.fileFor(n); file != nil {
+	if file := f.fileFor(n); file != nil && !n.isRunning() {
 		f.attach(n, file)
 	}
 }

@@ -23,6 +23,8 @@ type lockTable struct {
 	// left has the lock of the last owner of each kind that has gone. It may have a spare, or know that it should keep
 	// none, so the next owner takes it over.
 	left map[lockKind]*leftLock
+	// places has, by the number of its request, the conn.LockRequest.Place of each wait that a take-over has interrupted.
+	places map[uint64]uint64
 }
 
 type lockKind struct {
@@ -57,9 +59,9 @@ type owner struct {
 
 	// The rest is under the table's mutex.
 	ownerID
-	users     int
-	handle    *handle // It is the last through which a lock was asked for.
-	hasLocker bool    // Its lock has been told whose writes it binds.
+	users  int
+	handle *handle // It is the last through which a lock was asked for.
+
 	// here is what it has locked of a file that has no name any more. Such a lock holds on this mount alone.
 	here []*client.LockRange
 	// release is the one with which a flock changes its mode, until it has succeeded or its failure is heard.
@@ -70,6 +72,21 @@ type owner struct {
 type release struct {
 	done chan struct{}
 	err  error
+}
+
+func (t *lockTable) keepPlace(request, place uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.places[request] = place
+}
+
+// takePlace returns 0 for a request that has not waited before.
+func (t *lockTable) takePlace(request uint64) uint64 {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	place := t.places[request]
+	delete(t.places, request)
+	return place
 }
 
 // beginRelease runs unlock, unless o has a release already. Call awaitRelease afterwards.

@@ -5,9 +5,11 @@ package mount
 import (
 	"context"
 	"strconv"
+	"strings"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/sdk/lease"
@@ -30,15 +32,26 @@ func (f *fileNames) partSize(n *node) string {
 	return strconv.FormatUint(at.GetSize(), 10)
 }
 
-// refusePart fails the open of an unfinished file, if Config.RefusingPart is set.
-func (f *fileNames) refusePart(ctx context.Context, n *node, flags uint32) error {
-	if f.RefusingPart == nil {
+// tellOfReading is called before a file is opened, or a directory listed.
+func (f *fileNames) tellOfReading(n *node) {
+	if f.Reading != nil {
+		f.Reading(f.table.stateOf(n).at.Entry)
+	}
+}
+
+// refusePart tells a task of an open, and fails that of an unfinished file if Config.RefusesPart says so.
+func (f *fileNames) refusePart(ctx context.Context, n *node, in *fuse.OpenIn) error {
+	if f.RefusesPart == nil && f.Reading == nil {
 		return nil
 	}
 	held := f.table.stateOf(n).at
 	// Overlayfs opens a file to ask for its flags, even before a rewrite. Each of its opens for the bytes has O_NOATIME.
-	asksForFlags := api.Within(held.path, f.Overlaid) && flags&syscall.O_NOATIME == 0
-	if !held.GetUnfinished() || asksForFlags {
+	asksForFlags := api.Within(held.path, f.Overlaid) && in.Flags&syscall.O_NOATIME == 0
+	if asksForFlags {
+		return nil
+	}
+	f.tellOfReading(n)
+	if f.RefusesPart == nil || !held.GetUnfinished() {
 		return nil
 	}
 	// The pinned version may fall between the file's last close and its finish.
@@ -49,8 +62,22 @@ func (f *fileNames) refusePart(ctx context.Context, n *node, flags uint32) error
 	if now := sightOf(answer); now.Entry != nil && !now.GetUnfinished() && now.compareBytes(held) == 0 {
 		return nil
 	}
-	f.RefusingPart(held.path)
-	return syscall.EBUSY
+	if f.RefusesPart(held.path, opensOnlyToWrite(f.syscalls.waitingIn(in.Pid))) {
+		return syscall.EBUSY
+	}
+	return nil
+}
+
+// opensOnlyToWrite reports whether a call, as /proc shows it, is an open with O_WRONLY.
+func opensOnlyToWrite(call string) bool {
+	const open = "2" // Where there is no open, no call with that number takes a path.
+	fields := strings.Fields(call)
+	flagsField := map[string]int{open: 2, strconv.Itoa(unix.SYS_OPENAT): 3}
+	if len(fields) <= 3 || flagsField[fields[0]] == 0 {
+		return false
+	}
+	flags, err := strconv.ParseUint(fields[flagsField[fields[0]]], 0, 64)
+	return err == nil && flags&unix.O_ACCMODE == unix.O_WRONLY
 }
 
 // isUnfinished reports whether a file is unfinished, or its node still has bytes from when it was.

@@ -32,6 +32,7 @@ func (f *fileCalls) Read(signal <-chan struct{}, in *fuse.ReadIn, buf []byte) (f
 		if forCache && n.file != nil {
 			n.fetched.addReader(in.Pid)
 		}
+		f.table.handles[in.Fh].noteRead()
 		atEnd = in.Offset >= n.shown().size
 		refused = forCache && atEnd && n.refusesOvershoot(in)
 	})
@@ -237,7 +238,7 @@ func (f *fileCalls) fillBody(b *storedBody, data []byte) *read.File {
 
 func (b *storedBody) opened(file *read.File) {
 	b.file.Store(file)
-	b.unpin() // The File pins its version, if it needs that.
+	b.unpin() // The File has come to share the pin, if it needs that.
 }
 
 func (s sight) request() *api.Read {

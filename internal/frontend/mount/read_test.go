@@ -423,3 +423,32 @@ func TestReadsInSeveralDirectoriesPrefetchTheOneAbove(t *testing.T) {
 		r.shows(m.at(path(i)), noise(100_000+i))
 	}
 }
+
+func TestAReaderThatSendsNoRequestSeesAppends(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{timing: timing{tail: 10 * time.Millisecond}})
+	log := r.openSynced(r.mount(Config{}), "log", "one ")
+	reader, to := r.openToRead(m.at("log")), r.open(r.TempDir()+"/copy", os.O_CREATE, "")
+	r.more(log, "two")
+	r.ok(log.Close())
+	r.await("sendfile gives the append", func() bool {
+		n, err := unix.Sendfile(int(to.Fd()), int(reader.Fd()), new(int64(len("one "))), 100)
+		return err == nil && n > 0
+	})
+	r.shows(to.Name(), "two")
+}
+
+func TestSendfileSeesAppendsToAFileThatWasWhole(t *testing.T) {
+	known.Bug(t)
+	r := newRig(t)
+	m := r.mount(Config{})
+	r.replace("/log", "one ")
+	reader, to := r.openToRead(m.at("log")), r.open(r.TempDir()+"/copy", os.O_CREATE, "")
+	r.ok(appendTo(r.mount(Config{}).at("log"), []byte("two")))
+	n := m.node("log")
+	m.fs.table.locked(func() { n.looked = time.Time{} })
+	m.fs.calls.lookForReaders()
+	_, err := unix.Sendfile(int(to.Fd()), int(reader.Fd()), nil, 100)
+	r.ok(err)
+	r.shows(to.Name(), "one two")
+}

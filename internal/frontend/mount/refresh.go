@@ -57,6 +57,33 @@ func (f *fileCalls) followAppends(ctx context.Context, n *node) {
 	}
 }
 
+// tendReaders looks for appends on behalf of readers that may never ask. Linux ends an asynchronous read that bypasses its
+// cache at the size that it has, and so it does a sendfile. A file is looked at less often as its last change ages.
+func (f *fileCalls) tendReaders() {
+	for retry.Sleep(f.ctx, 2*f.timing.tail) {
+		f.lookForReaders()
+	}
+}
+
+func (f *fileCalls) lookForReaders() {
+	const ageShare, maxPause = 8, time.Minute
+	var due []*node
+	f.table.locked(func() {
+		for _, nodes := range f.table.open {
+			for _, n := range nodes {
+				pause := min(time.Since(time.Unix(0, n.attrs.ctime))/ageShare, maxPause)
+				reads := n.has(func(h *handle) bool { return h.file == nil && (h.direct || n.at.GetUnfinished()) })
+				if reads && n.gone == nil && !n.diverged && time.Since(n.looked) >= pause {
+					due = append(due, n)
+				}
+			}
+		}
+	})
+	for _, n := range due {
+		f.lookForAppends(f.ctx, n)
+	}
+}
+
 // lookForAppends leaves the readers with what they have if it fails.
 func (f *fileCalls) lookForAppends(ctx context.Context, n *node) {
 	s, err := f.names.look(ctx, n)
@@ -157,6 +184,9 @@ func (f *fileLocks) refresh(ctx context.Context, h *handle, thread uint32) error
 		f.table.locked(func() { nodes = slices.AppendSeq(nodes, maps.Keys(file.nodes)) })
 		file.mu.Unlock()
 	}
+	if err := f.files.unite(ctx, n.id); err != nil {
+		return err
+	}
 	if err := f.files.advance(ctx, n, s); err != nil {
 		return err
 	}
@@ -166,6 +196,7 @@ func (f *fileLocks) refresh(ctx context.Context, h *handle, thread uint32) error
 			return err
 		}
 	}
+	f.askRivals(ctx, n, s)
 	return nil
 }
 
@@ -203,6 +234,9 @@ func (f *openFiles) catchUp(ctx context.Context, s sight) error {
 		if err != nil {
 			return err
 		}
+	}
+	if err := f.unite(ctx, s.id()); err != nil {
+		return err
 	}
 	return f.settleWriters(ctx, s)
 }

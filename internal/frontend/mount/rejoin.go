@@ -35,7 +35,7 @@ func (f *fileNames) rejoin(n *node, s sight, thread uint32, last lastFind) error
 		t.setName(n, r.dir, r.name)
 	}
 	dir := t.nodes[n.parent]
-	if last.refused || thread == 0 || s.Entry == nil || dir == nil || len(n.handles) > 0 || t.names[n.name] != n {
+	if !last.mayWalkAgain() || thread == 0 || s.Entry == nil || dir == nil || len(n.handles) > 0 || t.names[n.name] != n || n.outdated {
 		return nil
 	}
 	i := slices.IndexFunc(t.open[n.id], func(first *node) bool {

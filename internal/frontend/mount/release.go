@@ -20,40 +20,50 @@ import (
 func (f *fileCalls) Flush(signal <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 	c := f.changing(signal, in.Caller)
 	h := f.table.handle(in.Fh)
-	f.table.locked(func() { h.closedByOpener = h.closedByOpener || in.Pid == h.opener.Pid })
+	writes := false
+	f.table.locked(func() {
+		h.closedByOpener = h.closedByOpener || in.Pid == h.opener.Pid
+		writes = h.file != nil
+	})
 	var err error
-	if h.file != nil {
-		err = f.saveAnd(c, h.file, onClose, func(ctx context.Context) error { return f.checkClose(ctx, h) })
+	if writes {
+		err = f.saveAnd(c, h.node, onClose, func(ctx context.Context) error { return f.checkClose(ctx, h) })
 	}
 	return c.end(cmp.Or(err, f.locks.unlockAtClose(c, h.node, in.LockOwner)))
 }
 
 // Fsync saves the file, whichever descriptor it was written through.
 func (f *fileCalls) Fsync(signal <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
-	file := f.table.stateOf(f.table.node(in.NodeId)).file
-	if file == nil {
+	n := f.table.node(in.NodeId)
+	if f.table.stateOf(n).file == nil {
 		return fuse.OK
 	}
 	c := f.changing(signal, in.Caller)
-	return c.end(f.saveForProgram(c, file, onSync))
+	h := f.table.handle(in.Fh)
+	return c.end(f.saveAnd(c, n, onSync, func(ctx context.Context) error { return f.checkSync(ctx, h) }))
 }
 
-// saveForProgram is happen for a close or a sync, which must leave the bytes saved or kept even if it gives up.
-func (f *fileCalls) saveForProgram(ctx context.Context, file *openFile, e event) error {
-	return f.saveAnd(ctx, file, e, func(context.Context) error { return nil })
-}
-
-// saveAnd is saveForProgram, with a check that follows under the file's mu.
-func (f *fileCalls) saveAnd(ctx context.Context, file *openFile, e event, check func(context.Context) error) error {
+// saveAnd is happen for a close or a sync, which must leave the bytes saved or kept even if it gives up.
+// The check follows under the file's mu.
+func (f *fileCalls) saveAnd(ctx context.Context, n *node, e event, check func(context.Context) error) error {
 	if f.files.awaitFinishes(ctx) != nil {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithCancel(ctx)
 		cancel() // The save fails at once, and so is kept.
 	}
-	if err := f.lockToKeep(ctx, file); err != nil {
+	file, err := f.table.lockFileAt(n, func(file *openFile) error { return f.lockToKeep(ctx, file) })
+	if file == nil {
 		return err
 	}
-	defer file.mu.Unlock()
+	err = f.saveAndCheck(ctx, file, e, check)
+	file.mu.Unlock()
+	if err == nil {
+		f.files.uniteAfterSave(ctx, file)
+	}
+	return err
+}
+
+func (f *fileCalls) saveAndCheck(ctx context.Context, file *openFile, e event, check func(context.Context) error) error {
 	if err := f.files.step(ctx, file, e); err != nil {
 		return err
 	}
@@ -136,7 +146,8 @@ func (f *fileCalls) lockToKeep(ctx context.Context, file *openFile) error {
 type closing struct {
 	ids    []entryID     // These are of the file, and of its clones.
 	queued chan struct{} // It is closed once this mount's later writes are sure to commit after the finish.
-	done   chan struct{}
+	// finished is closed once the file is, and done once its locks have ended too.
+	finished, done chan struct{}
 	// endless is set once it is known to have no bytes to lose. No program waits for it, and none would hear of a
 	// failure. So it then ignores the client's Timeout, and those who wait for it give up instead: see outwait.
 	endless atomic.Bool
@@ -144,7 +155,7 @@ type closing struct {
 
 // beginClosing runs under the table's mutex.
 func (t *table) beginClosing(c *closing) {
-	c.queued, c.done = make(chan struct{}), make(chan struct{})
+	c.queued, c.finished, c.done = make(chan struct{}), make(chan struct{}), make(chan struct{})
 	t.closing[c] = true
 	t.unqueued = append(t.unqueued, c)
 }
@@ -222,6 +233,7 @@ func (f *openFiles) carryOut(c *closing, h *handle, file *openFile, owners []*ow
 		file.mu.Unlock()
 	}
 	f.table.markQueued(c)
+	close(c.finished)
 	f.locks.unlockAtRelease(f.endless(c), h.node, owners)
 	f.table.endClosing(c)
 }
@@ -314,24 +326,34 @@ func (f *openFiles) awaitFinishes(ctx context.Context) error {
 
 // awaitCloses waits until the RELEASEs of some files that have been read so far are carried out.
 func (f *openFiles) awaitCloses(ctx context.Context, ids ...entryID) error {
-	return f.awaitClosings(ctx, func(id entryID) bool { return slices.Contains(ids, id) })
+	return f.awaitClosings(ctx, func(c *closing) chan struct{} {
+		if !c.isOfAny(ids) {
+			return nil
+		}
+		return c.done
+	})
 }
 
 func (f *openFiles) awaitAllCloses(ctx context.Context) error {
-	return f.awaitClosings(conn.WithoutTimeout(ctx), func(entryID) bool { return true })
+	return f.awaitClosings(conn.WithoutTimeout(ctx), func(c *closing) chan struct{} { return c.done })
 }
 
-func (f *openFiles) awaitClosings(ctx context.Context, matters func(entryID) bool) error {
-	var awaited []*closing
+func (c *closing) isOfAny(ids []entryID) bool {
+	return slices.ContainsFunc(c.ids, func(id entryID) bool { return slices.Contains(ids, id) })
+}
+
+// awaitClosings waits for one sign of each closing, or for none if signOf returns nil.
+func (f *openFiles) awaitClosings(ctx context.Context, signOf func(*closing) chan struct{}) error {
+	awaited := map[*closing]chan struct{}{}
 	f.table.locked(func() {
 		for c := range f.table.closing {
-			if slices.ContainsFunc(c.ids, matters) {
-				awaited = append(awaited, c)
+			if sign := signOf(c); sign != nil {
+				awaited[c] = sign
 			}
 		}
 	})
-	for _, c := range awaited {
-		if err := f.awaitSign(ctx, c, c.done); err != nil {
+	for c, sign := range awaited {
+		if err := f.awaitSign(ctx, c, sign); err != nil {
 			return err
 		}
 	}
@@ -351,7 +373,8 @@ func (f *openFiles) awaitSign(ctx context.Context, c *closing, sign <-chan struc
 }
 
 // asked answers a server that is about to refuse somebody because of this mount's open files or locks.
-// It returns once those whose last close has returned are finished and unlocked.
+// It returns once those whose last close has returned are finished, and also unlocked if the question names a lock.
+// No other answer may wait for a release, which waits for this mount's writes: those may be waiting for the asker.
 func (f *fileSystem) asked(ctx context.Context, q *api.Question) {
 	defer f.files.keepFromExpiry(ctx, q.GetExpiring())
 	ids := f.locks.holders.filesOf(q.GetClaims())
@@ -376,9 +399,13 @@ func (f *fileSystem) asked(ctx context.Context, q *api.Question) {
 	if len(numbers) > 0 && f.kernel().Drain(ctx, numbers...) != nil {
 		return
 	}
-	if q.GetAll() {
-		_ = f.files.awaitAllCloses(ctx)
-	} else {
-		_ = f.files.awaitCloses(conn.WithoutTimeout(ctx), ids...)
-	}
+	_ = f.files.awaitClosings(conn.WithoutTimeout(ctx), func(c *closing) chan struct{} {
+		switch {
+		case !q.GetAll() && !c.isOfAny(ids):
+			return nil
+		case len(q.GetClaims()) > 0:
+			return c.done
+		}
+		return c.finished
+	})
 }

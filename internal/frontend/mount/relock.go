@@ -73,7 +73,9 @@ func (f *fileLocks) seekRestored(ctx context.Context, n *node) error {
 		return err
 	}
 	defer file.mu.Unlock()
-	if (file.state != clean && file.state != trashed) || f.table.stateOf(n).gone == errUnlinked {
+	written := false
+	f.table.locked(func() { written = file.writers > 0 }) // Otherwise it has been finished, and no finish would follow.
+	if !written || (file.state != clean && file.state != trashed) || f.table.stateOf(n).gone == errUnlinked {
 		return nil
 	}
 	o := write.SaveOptions{Seeks: true}

@@ -18,7 +18,7 @@ import (
 var (
 	errReplaced  = fmt.Errorf("another client has emptied or replaced it: %w", syscall.ESTALE)
 	errOldWriter = fmt.Errorf("it has been replaced, and a writer with no lock has the old file: %w", syscall.ESTALE)
-	errHoles     = fmt.Errorf("it has displaced another writer and has holes, so it stays unfinished: %w", syscall.EIO)
+	errHoles     = fmt.Errorf("it has displaced another writer and may lack its part, so it stays unfinished: %w", syscall.EIO)
 )
 
 // role is what a handle has done to its file. It is under the table's mutex.
@@ -27,6 +27,9 @@ type role struct {
 	Wrote  writes // It has written that content at offsets.
 	Outrun bool   // It had only Sized a former content, when another handle's lock took the file on. It may not write.
 	Lost   bool   // What it wrote has gone to the trash with a former content.
+
+	Emptied  bool     // It has emptied the file with no lock, and so takes it for its own.
+	Crossing crossing // A lock has since taken it on to another's content.
 }
 
 // writes says whether a handle's writes at offsets depend on a lock.
@@ -66,14 +69,18 @@ func (f *openFiles) stays(file *openFile) (stays bool) {
 	return stays
 }
 
-// permitChange comes before a change through h that neither appends nor empties.
-func (f *fileCalls) permitChange(h *handle) (err error) {
-	f.table.locked(func() {
-		if h.role.Outrun {
-			err = errReplaced
-		}
-	})
-	return err
+// permitChange comes before a change through h that neither appends nor empties. The length is 0 for a change of size.
+// It runs under the file's mu.
+func (f *fileCalls) permitChange(ctx context.Context, h *handle, offset, length uint64) error {
+	var r role
+	f.table.locked(func() { r = h.role })
+	switch {
+	case r.Outrun:
+		return errReplaced
+	case r.Crossing.Stage != uncrossed:
+		return f.changeAfterCrossing(ctx, h, r, offset, length)
+	}
+	return nil
 }
 
 // noteResize follows a truncation through h. Like noteWrite, it runs under the file's mu.
@@ -82,10 +89,12 @@ func (f *fileCalls) noteResize(h *handle, size uint64) {
 	f.table.locked(func() {
 		if size == 0 { // The content is this mount's own again, and all its handles share that.
 			for each, r := range h.file.roles() {
-				each.role = role{Sized: r.Sized || r.Outrun, Lost: each != h && f.hasLost(each)}
+				each.role = role{Sized: r.Sized || r.Outrun, Lost: each != h && f.hasLost(each), Emptied: r.Emptied}
 			}
+			h.role.Emptied = h.role.Emptied || !h.locker
 		}
 		h.role.Sized = true
+		h.role.Crossing.Foreign = min(h.role.Crossing.Foreign, size)
 	})
 }
 
@@ -123,13 +132,43 @@ func (f *fileCalls) hasLost(h *handle) bool {
 	return h.role.Lost || (h.file.displaced && owns)
 }
 
+// checkSync ends a sync through h, which may be nil. It fails if another's emptying has sent h's output to the trash.
+// The program may then give up, so its item is not to pass for whole. It runs under the file's mu.
+func (f *fileCalls) checkSync(ctx context.Context, h *handle) error {
+	var lost, stays bool
+	f.table.locked(func() {
+		lost = h != nil && h.role.Lost
+		stays = lost && h.file.displaced && h.hasOutput()
+	})
+	if !lost {
+		return nil
+	}
+	if stays && h.file.nameless() {
+		f.files.markAsPart(h.file)
+		if err := f.files.step(ctx, h.file, onSync); err != nil {
+			return err
+		}
+	}
+	return errReplaced
+}
+
 // checkOwner ends the close of h. It fails if the tree does not have h's output, or not whole. It runs under the file's mu.
 func (f *fileCalls) checkOwner(ctx context.Context, h *handle) error {
-	file, lost := h.file, false
-	f.table.locked(func() { lost = f.hasLost(h) })
+	file, lost, mixes := h.file, false, false
+	f.table.locked(func() { lost, mixes = f.hasLost(h), h.role.Crossing.mixes() })
+	if mixes {
+		f.files.markAsPart(file)
+		if err := f.files.step(ctx, file, onSync); err != nil {
+			return err
+		}
+	}
 	if lost {
 		f.Logger.Warn("a file was replaced while it was being written, and has gone to the trash", "path", f.pathOf(file.first))
 		return errReplaced
+	}
+	if mixes {
+		f.Logger.Error("a file is closed, and is not whole", "path", f.pathOf(file.first), "error", errMixed)
+		return errMixed
 	}
 	if file.state != clean || file.displaced || !file.bytes.HasHoles() {
 		return nil
@@ -166,6 +205,18 @@ func (f *openFiles) staysBehind(file *openFile, h *handle, s sight) (stays bool)
 
 // followLock takes a file on to the sight that a lock through h has brought. It runs under the file's mu.
 func (f *openFiles) followLock(ctx context.Context, h *handle, file *openFile, s sight) error {
+	if err := f.follow(ctx, file, s); err != nil {
+		return err
+	}
+	if file.state != ended {
+		file.bytes.Accept()
+	}
+	f.table.locked(func() { h.role.Outrun = false })
+	return nil
+}
+
+// follow takes a file on to a later sight, also one of a content that has replaced its own. It runs under the file's mu.
+func (f *openFiles) follow(ctx context.Context, file *openFile, s sight) error {
 	isSuccessor := func() bool {
 		at := f.table.stateOf(file.first).at
 		return s.id() == at.id() && s.GetBorn() > at.GetBorn()
@@ -182,21 +233,20 @@ func (f *openFiles) followLock(ctx context.Context, h *handle, file *openFile, s
 		return err
 	}
 	f.layOver(file, s)
-	if file.state != ended {
-		file.bytes.Accept()
-	}
-	f.table.locked(func() { h.role.Outrun = false })
 	return nil
 }
 
 // leaveContent readies a file for the content that has replaced its own, which the trash has. It runs under the file's mu.
 func (f *openFiles) leaveContent(file *openFile) {
 	file.bytes.Leave()
-	file.state = clean
+	file.state, file.ofPart = clean, false
 	f.table.locked(func() {
 		for h, r := range file.roles() {
 			outrun := r.Outrun || (r.Sized && h.hasOutput() && !h.locker)
-			h.role = role{Outrun: outrun, Lost: r.Lost || r.Wrote == unguarded}
+			h.role = role{Outrun: outrun, Lost: r.Lost || r.Wrote == unguarded, Emptied: r.Emptied}
+			if r.Emptied && h.flags&syscall.O_APPEND == 0 {
+				h.role.Crossing.Stage = crossed
+			}
 		}
 		for n := range file.nodes {
 			n.shrunk = n.shrunk || file.unsaved != nil

@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/lab/known"
 )
 
 // Each story is steps on one file, by programs that each have a mount of their own. A step that ends in "!" must fail
@@ -25,37 +26,45 @@ var ownerStories = map[string]struct{ steps, tree, inTrash string }{
 	"a rewrite by ftruncate":                      {"a trunc; a 0 AA; a sync; b open; b size 0; b 0 B; b close; a 2 AA; a close~", "B", "AAAA"},
 	"a put over a job":                            {"a trunc; a 0 A; a sync; c put C; a 1 A; a close~", "C", "AA"},
 	"a rewrite beside an edit":                    {"c put old; a open; a 0 A; b trunc; b 0 B; b close; a close~", "B", "Ald"},
-	"a rewrite beside an edit of an empty file":   {"a open; a close; a open; a 1 A; b trunc; b 0 B; b close; a close~", "B", ".A"},
+	"a rewrite beside an edit of an empty file":   {"a open; a close; a open; a 1 A; b trunc; b 0 BB; b close; a close~", "BB", ".A"},
 	"a rewrite of a restored output":              {"a trunc; a 0 AA; a sync; b rm; b restore; b open; b size 0; b 0 B; b close; a 2 A; a close~", "B", "AAA"},
 	"a job that writes only over another's zeros": {"a trunc; b trunc; a 0 H.A; a close~; b 1 B; b sync; b 0 H; b close", "HB", "H.A"},
-	"a displaced job that empties the file again": {"a trunc; b trunc; a 0 A; a sync; b 0 BB; a size 0; a 0 C; a close; b close~", "C", "BB"},
+	"a displaced job that empties the file again": {"a trunc; b trunc; a 0 A; a sync~; b 0 BB; a size 0; a 0 C; a close; b close~", "C", "BB"},
 	"an opener that has written nothing":          {"a trunc; b trunc; b 0 B; b close; a close", "B", ""},
 	"descriptors on one mount":                    {"a trunc; a 0 A; a waits; a 1 A; a append a; a close", "aA", ""},
 
-	"ranks of which one makes the file":        {"a trunc; b open; c open; b 1 B; b close; c 2 C; a 0 A; a close; c close", "ABC", ""},
-	"ranks that all empty the file":            {"a trunc; b trunc; a 0 A; b 1 B; a close~; b close!", ".B?", "A"},
-	"ranks that all empty it and set its size": {"a trunc; a size 2; b trunc; b size 2; a 1 A; b 0 B; a close~; b close!", "B.?", ".A"},
-	"two ranks on the surviving mount":         {"a trunc; b trunc; b waits; a 0 A; b 1 B; a close~; b close!", ".B?", "A"},
-	"ranks that empty the file twice":          {"a trunc; b trunc; b size 0; a 0 A; b 1 B; a close~; b close!", ".B?", "A"},
-	"a sparse rerun of a dead survivor":        {"a trunc; b trunc; b dies; c trunc; c 1 C; c close", ".C", ""},
-	"a survivor that fills its holes":          {"a trunc; b trunc; b 1 B; b sync; b 0 .; b close; a close", ".B", ""},
-	"holes that another fills":                 {"a trunc; b trunc; b 1 B; b close!; c open; c 0 C; c close; a close", "CB", ""},
-	"ranks that displace a job":                {"c trunc; a trunc; b open; b 1 B; b close; a 0 A; a close; c close", "AB", ""},
-	"a sparse rerun of a closed job":           {"a trunc; a 0 AA; a close; b trunc; b 1 B; b close", ".B", "AA"},
-	"a sparse rerun of a dead job":             {"a trunc; a dies; b trunc; b 1 B; b close", ".B", ""},
-	"a survivor with holes that is removed":    {"a trunc; b trunc; c rm; b 1 B; b close~; a close; c restore", ".B?", ""},
-	"a removed file that two jobs empty":       {"a open; b open; b 0 B; b sync; c rm; a size 0; a 1 A; b 2 B; b close~; a close~; c put C", "C", ".A"},
+	"ranks of which one makes the file":                 {"a trunc; b open; c open; b 1 B; b close; c 2 C; a 0 A; a close; c close", "ABC", ""},
+	"ranks that all empty the file":                     {"a trunc; b trunc; a 0 A; b 1 B; a close~; b close!", ".B?", "A"},
+	"ranks that all empty it and set its size":          {"a trunc; a size 2; b trunc; b size 2; a 1 A; b 0 B; a close~; b close!", "B.?", ".A"},
+	"a rank that empties the file in a step of its own": {"a trunc; a 0 A; a sync; b trunc; b close; b open; b 1 B; a close~; b close!", ".B?", "A"},
+	"a rank that empties the file in two steps":         {"a trunc; a 0 A; a sync; b trunc; b close; b trunc; b 1 B; a close~; b close!", ".B?", "A"},
+	"the first rank survives":                           {"a trunc; b trunc; a 1 A; b 0 B; a close~; b close!", "B?", ".A"},
+	"the first rank survives, and closes first":         {"a trunc; b trunc; b 0 B; b close; a 1 A; a close~", "B?", ".A"},
+	"the first rank survives a third":                   {"a trunc; c trunc; a 1 A; a close~; b trunc; b 0 B; c close; b close!", "B?", ".A"},
+	"a rerun that outgrows a sparse job":                {"a trunc; b trunc; a 1 A; b 0 B; a close~; b 1 B; b close", "BB", ".A"},
+	"a put over a sparse job":                           {"a trunc; c put C; a 1 A; a close~", "C", ".A"},
+	"two ranks on the surviving mount":                  {"a trunc; b trunc; b waits; a 0 A; b 1 B; a close~; b close!", ".B?", "A"},
+	"ranks that empty the file twice":                   {"a trunc; b trunc; b size 0; a 0 A; b 1 B; a close~; b close!", ".B?", "A"},
+	"a sparse rerun of a dead survivor":                 {"a trunc; b trunc; b dies; c trunc; c 1 C; c close", ".C", ""},
+	"a survivor that fills its holes":                   {"a trunc; b trunc; b 1 B; b sync; b 0 .; b close; a close", ".B", ""},
+	"holes that another fills":                          {"a trunc; b trunc; b 1 B; b close!; c open; c 0 C; c close; a close", "CB", ""},
+	"ranks that displace a job":                         {"c trunc; a trunc; b open; b 1 B; b close; a 0 A; a close; c close", "AB", ""},
+	"a sparse rerun of a closed job":                    {"a trunc; a 0 AA; a close; b trunc; b 1 B; b close", ".B", "AA"},
+	"a sparse rerun of a dead job":                      {"a trunc; a dies; b trunc; b 1 B; b close", ".B", ""},
+	"a survivor with holes that is removed":             {"a trunc; b trunc; c rm; b 1 B; b close~; a close; c restore", ".B?", ""},
+	"a removed file that two jobs empty":                {"a open; b open; b 0 B; b sync; c rm; a size 0; a 1 A; b 2 B; b close~; a close~; c put C", "C", ".A"},
 
 	"copytruncate of a log":                         {"a newlog; a writes aa; a sync; b empty; a writes b; a close", "b", "aa?"},
 	"copytruncate of a logger that does not append": {"a trunc; a 0 AA; a sync; b empty; a 2 A; a close~", "", "AAA"},
+	"a logger that syncs after copytruncate":        {"a trunc; a 0 A; a sync; b empty; a 1 A; a sync~; a 2 A; a close~", "", "AAA?"},
 	"an append after copytruncate":                  {"a trunc; a 0 A; a sync; b empty; b newlog; b writes b; b close; a 1 A; a close~", "b", "AA"},
-	"a job that also appends":                       {"a trunc; a 0 A; a sync; a log; b trunc; b 0 B; b close; a append a; a sync; a 2 A; a close~", "Ba", "AaA"},
+	"a job that also appends":                       {"a trunc; a 0 A; a sync; a log; b trunc; b 0 B; b close; a append a; a sync~; a 2 A; a close~", "Ba", "AaA?"},
 	"appends beside an emptier":                     {"a trunc; a log; c put CC; a append a; a sync; a append b; a sync; a 0 A; a close~", "CCab", "Ab"},
 
 	"a lock file":                               {"a trunc; b trunc; a lock; b busy; a 0 A; a close; b lock; b size 0; b 0 B; b close", "B", ""},
 	"a holder whose file is emptied":            {"a trunc; a lock; b trunc; b busy; a 0 A; a unlock; b lock; b close; a close~", "", "A"},
 	"a counter that is rewritten under a lock":  {"a open; b open; a lock; a 0 1; a unlock; b lock; b size 0; b 0 2; b unlock; a lock; a size 0; a 0 3; a unlock; b close; a close", "3", ""},
-	"a lock after its own output was displaced": {"a trunc; a 0 A; b trunc; b 0 BB; b close; a lock; a 1 A; a close~", "BA", "A?"},
+	"a lock after its own output was displaced": {"a trunc; a 0 A; b trunc; b 0 BB; b close; a lock; a 1 A; a close~", "BA?", "A?"},
 	"a reader's lock after a rewrite":           {"a trunc; a 0 A; a sync; b trunc; b 0 BBB; b close; a lockedcat; a 1 A; a close~", "BBB", "AA"},
 	"a reader's lock before the first byte":     {"a trunc; b trunc; b 0 BBB; b close; a lockedcat; a 0 A; a close~", "BBB", "A"},
 	"an emptier beside a lock":                  {"a open; a waits; c put CCC; a lock; a append A~; a close", "CCC", ""},
@@ -83,7 +92,21 @@ var ownerStories = map[string]struct{ steps, tree, inTrash string }{
 	"an unlock's save follows a restore":                    {"c put old; a open; a lock; b rm; a 0 A; a sync; c restore; a 1 A; a unlock; b open; b lock; b 2 B; b close; a close", "AAB", ""},
 	"an unlock's save leaves another holder alone":          {"c put old; a open; a lock; b rm; a 0 A; a sync; c restore; b open; b lock; a 1 A; a unlock; b 2 B; b close", "AlB?", "AAd?"},
 	"ranks beside a lock file are removed twice":            {"c put ..; a holds; a open; b open; c rm; c restore; c rm; b 1 B; b sync; a 0 A; a sync; c restore; a close; b close", "AB", ""},
-	"a writer's own lock":                                   {"a trunc; b trunc; b 0 BBB; b close; a lock; a 0 A; a close", "ABB", ""},
+	"a lock beside a later descriptor":                      {"a open; c put CC; a log; a lock; a 2 A; a append a; a close", "CCAa", ""},
+	"a lock beside a later descriptor's unsaved append":     {"a open; c put CC; a log; a append a; a lock; a 3 A; a close", "CCaA", ""},
+	"two loggers after copytruncate":                        {"a newlog; b empty; a log; a writes 1; a append 2; a writes 3; a close", "123", ""},
+	"a writer's own lock":                                   {"a trunc; b trunc; b 0 BBB; b close; a lock; a 0 A; a close!", "ABB?", ""},
+	"jobs that empty and then lock, the earlier first":      {"a trunc; b trunc; a lock; a 0 AA; a close; b lock; b 0 B; b close!", "BA?", ""},
+	"a job that locks beside one that does not":             {"a trunc; b trunc; a lock; a 0 AA; a close; b 0 B; b close~", "AA", "B"},
+	"a locker that overwrites all at once":                  {"a trunc; b trunc; b 0 B; b sync; a lock; a 0 A; a close; b 1 B; b close~", "A", "BB"},
+	"a locker that overwrites all by pieces":                {"a trunc; b trunc; b 0 BB; b close; a lock; a 0 A; a 1 AA; a close", "AAA", "BB"},
+	"a locker that overwrites all of a live job":            {"a trunc; b trunc; b 0 BB; b sync; a lock; a 0 A; a 1 A; a close!; b 2 B; b close", "AAB?", ""},
+	"a locker that cuts what it has not overwritten":        {"a trunc; b trunc; b 0 BB; b close; a lock; a 0 A; a size 1; a close", "A", ""},
+	"ranks that empty the file and lock their parts":        {"a trunc; b trunc; a part 0; b part 1; b 1 B; a 0 A; a close!; b close", "AB?", ""},
+	"a job that locks one byte, and overwrites all":         {"a trunc; b trunc; b 0 B; b close; a part 0; a 0 A; a close", "A", ""},
+	"jobs that empty the file and then lock one byte":       {"a trunc; b trunc; a part 0; a 0 AA; a close!; b part 0; b 0 B; b close", "BA?", ""},
+	"a locker that adds to the end":                         {"a trunc; b trunc; b 0 BB; b close; a lock; a 2 A; a close", "BBA", ""},
+	"a locker that reads before it writes":                  {"a trunc; b trunc; b 0 BB; b close; a lock; a read; a 0 A; a close", "AB", ""},
 }
 
 func TestTheLastToEmptyAFileOwnsIt(t *testing.T) {
@@ -104,6 +127,9 @@ func TestTheLastToEmptyAFileOwnsIt(t *testing.T) {
 						s.ok(err)
 					}
 					s.settle()
+					for _, m := range s.mounts {
+						checkOwners(t, m.fs.table)
+					}
 				}
 				if got := s.result("/f"); got != want.tree {
 					t.Errorf("the tree has %q, not %q", got, want.tree)
@@ -184,6 +210,8 @@ func (s story) do(words []string) (err error) {
 		return errors.Join(err, file.Close())
 	case "lock":
 		return flock(file, syscall.LOCK_EX)
+	case "part":
+		return syscall.FcntlFlock(file.Fd(), syscall.F_SETLK, &syscall.Flock_t{Type: syscall.F_WRLCK, Start: s.offset(last), Len: int64(s.scale)})
 	case "unlock":
 		return flock(file, syscall.LOCK_UN)
 	case "holds": // Another program has the lock of a file that has been removed.
@@ -254,4 +282,84 @@ func (s story) trashResults() (results []string) {
 		results = append(results, s.result("/"+item.Id))
 	}
 	return results
+}
+
+// A small file has no holes, so only a large part that was saved before the emptying shows that it is one.
+func TestTheFirstRankLacksAPartThatWasSavedBeforeItEmptiedTheFile(t *testing.T) {
+	firstRankLacksASavedPart(t, 70_000)
+}
+
+func TestTheFirstRankLacksASmallPartThatWasSavedBeforeItEmptiedTheFile(t *testing.T) {
+	known.Bug(t)
+	firstRankLacksASavedPart(t, 1)
+}
+
+func firstRankLacksASavedPart(t *testing.T, scale int) {
+	s := story{rig: newRig(t), scale: scale, machines: map[string]mounted{}, files: map[string]*os.File{}}
+	for step := range strings.SplitSeq("a trunc; a 1 A; a sync; b trunc; b 0 B", "; ") {
+		s.ok(s.do(strings.Fields(step)))
+	}
+	s.fails(s.files["b"].Close(), syscall.EIO)
+	if got := s.result("/f"); got != "B?" {
+		t.Errorf("the tree has %q", got)
+	}
+}
+
+func TestALockerOverwritesAllOfAJobThatHasJustClosed(t *testing.T) {
+	overwritesAllOfAJob(t, "b 0 BB; b close; a lock; a 0 A; a 1 A; a close")
+}
+
+func TestALockerOverwritesAllOfAJobThatHasOnlyUnlocked(t *testing.T) {
+	known.Bug(t)
+	overwritesAllOfAJob(t, "b lock; b 0 BB; b unlock; a lock; a 0 A; a 1 A; b close; a close")
+}
+
+func overwritesAllOfAJob(t *testing.T, steps string) {
+	s := story{rig: newRig(t), scale: 1, machines: map[string]mounted{}, files: map[string]*os.File{}}
+	for step := range strings.SplitSeq("a trunc; b trunc", "; ") {
+		s.ok(s.do(strings.Fields(step)))
+	}
+	table := s.machines["b"].fs.table
+	table.locked(func() { table.groups += int(maxGather / gatherStep) }) // It finishes files as late as a busy mount does.
+	for step := range strings.SplitSeq(steps, "; ") {
+		s.ok(s.do(strings.Fields(step)))
+	}
+	s.settle()
+	if got := s.result("/f"); got != "AA" {
+		t.Errorf("the tree has %q", got)
+	}
+}
+
+func TestASynchronousWriteIsToldOfAnEmptying(t *testing.T) {
+	r := newRig(t)
+	file := r.open(r.mount(Config{}).at("f"), os.O_CREATE|os.O_SYNC, "one")
+	r.replaceOpen("/f", "another")
+	_, err := file.WriteString("two")
+	r.fails(err, syscall.ESTALE)
+}
+
+func TestTheTimerSavesAFileThatHasLostItsName(t *testing.T) {
+	for name, lose := range map[string]func(*rig, mounted){
+		"removed here": func(r *rig, m mounted) { r.ok(os.Remove(m.at("f"))) },
+		"removed elsewhere": func(r *rig, _ mounted) {
+			r.committed(r.other.Remove(r.Context(), "/f", client.RemoveOptions{Force: true}))
+		},
+		"replaced": func(r *rig, _ mounted) { r.replaceOpen("/f", "another") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			m := r.mount(Config{})
+			file := r.openSynced(m, "f", "one")
+			lose(r, m)
+			for _, more := range []string{" two", " three"} {
+				r.more(file, more)
+				m.attend()
+			}
+			r.newestInTrash("one two three")
+		})
+	}
+}
+
+func (r *rig) replaceOpen(path, text string) {
+	r.committed(r.other.Put(r.Context(), path, []byte(text), client.PutOptions{Replace: true, Force: true}))
 }

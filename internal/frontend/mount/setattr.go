@@ -10,6 +10,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/internal/sdk/conn"
 	"github.com/coppicefs/coppice/internal/sdk/write"
 )
@@ -92,10 +93,12 @@ func (e edits) metadata(a attrs) *api.Metadata {
 
 // SetAttr commits, unless the file has writes to save: then the change goes with them. A change of size saves them.
 func (f *fileCalls) SetAttr(signal <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
-	number, _ := in.GetFh() // No handle has the number 0.
-	c := f.changingThrough(signal, in.Caller, f.table.handle(number))
+	c := f.changing(signal, in.Caller)
 	n := f.table.node(in.NodeId)
 	err := noRoom(f.setAttr(conn.WaitingForRoom(c, roomWait), n, in))
+	if err == nil && in.Valid&(fuse.FATTR_MTIME_NOW|fuse.FATTR_SIZE) == fuse.FATTR_MTIME_NOW {
+		f.names.noteTouched(in.Caller, n)
+	}
 	out.SetTimeout(f.describe(n, &out.Attr))
 	return c.end(err)
 }
@@ -104,8 +107,16 @@ func (f *fileCalls) setAttr(ctx context.Context, n *node, in *fuse.SetAttrIn) er
 	if in.Valid&(fuse.FATTR_SIZE|fuse.FATTR_FH) == fuse.FATTR_SIZE && f.names.protectedFrom(n, in.Caller) {
 		return syscall.EACCES
 	}
+	if undoes, err := f.undoesWrite(n, in); undoes {
+		return err
+	}
 	if err := f.files.awaitFinishes(ctx); err != nil {
 		return err
+	}
+	if size, resized := in.GetSize(); resized && size == 0 {
+		if err := f.askBeforeEmptying(ctx, n); err != nil {
+			return err
+		}
 	}
 	// A later write-back would stamp the file again. During a truncation Linux lets none through.
 	if file := f.table.stateOf(n).file; file != nil && in.Valid&(fuse.FATTR_MTIME|fuse.FATTR_SIZE) == fuse.FATTR_MTIME {
@@ -124,6 +135,19 @@ func (f *fileCalls) setAttr(ctx context.Context, n *node, in *fuse.SetAttrIn) er
 		return f.truncateByName(ctx, n, size, change)
 	}
 	return f.names.update(ctx, n, change, func(a *attrs) { *a = e.over(*a) })
+}
+
+// askBeforeEmptying has the other writers of a file finish it if they have closed it, since only a live writer is
+// displaced. An open has done so already. No mutex may be held, since their mounts may be asking this one.
+func (f *fileCalls) askBeforeEmptying(ctx context.Context, n *node) error {
+	s, err := f.names.look(ctx, n)
+	if err == nil && f.writtenElsewhere(s) {
+		_, err = f.askWriters(ctx, n)
+	}
+	if unanswered(err) {
+		return err
+	}
+	return nil // The save meets any refusal too.
 }
 
 // setAttrOfOpen reports false if the change is not one for the file's writers to make.
@@ -146,8 +170,8 @@ func (f *fileCalls) setAttrOfOpen(ctx context.Context, n *node, in *fuse.SetAttr
 	if !concerned() {
 		return false, nil
 	}
-	if err := f.admitAuthor(ctx, file); err != nil {
-		return true, err
+	if f.conn.Fenced() {
+		return true, client.ErrLockLost
 	}
 	number, _ := in.GetFh() // No handle has the number 0.
 	h := f.table.handle(number)
@@ -155,7 +179,7 @@ func (f *fileCalls) setAttrOfOpen(ctx context.Context, n *node, in *fuse.SetAttr
 		h = &handle{file: file} // The file is truncated by its name.
 	}
 	if resized && size > 0 {
-		if err := f.permitChange(h); err != nil {
+		if err := f.permitChange(ctx, h, size, 0); err != nil {
 			return true, err
 		}
 	}

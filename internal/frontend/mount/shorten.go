@@ -39,8 +39,8 @@ func (f *fileNames) shorten(ctx context.Context, n *node, thread uint32) error {
 	if told {
 		return nil
 	}
-	for _, d := range descriptorsOn(n, thread) {
-		err = kernelnames.Refresh(ctx, d.link)
+	for _, link := range descriptorsOn(n, thread) {
+		err = kernelnames.Refresh(ctx, link)
 		told = err == nil
 		if !told {
 			break

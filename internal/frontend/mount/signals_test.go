@@ -256,7 +256,9 @@ func TestAChangeThatASignalEndsMayHaveHappenedAndItsBytesAreSavedLater(t *testin
 	r.answers(giveUp(func(ctx context.Context) error {
 		return m.fs.names.remove(ctx, fuse.Caller{}, m.fs.table.node(root.NodeId), "other", api.Kind_FILE)
 	}), timedOut)
-	r.answers(giveUp(func(ctx context.Context) error { return m.fs.calls.saveForProgram(ctx, file, onClose) }), timedOut)
+	r.answers(giveUp(func(ctx context.Context) error {
+		return m.fs.calls.saveAnd(ctx, file.first, onClose, func(context.Context) error { return nil })
+	}), timedOut)
 	m.fs.files.released(made.NodeId, made.Fh)
 	r.kept(m, "result")
 

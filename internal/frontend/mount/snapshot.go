@@ -35,29 +35,31 @@ type snapshot struct {
 	Files    []fileRecord
 	Handles  []handleRecord
 	Owners   []ownerRecord
+	Places   map[uint64]uint64
 	Listings []listingRecord
+	Refusals []refusalRecord
 	Deletes  []byte // This is from sweep.Memory.Save.
 }
 
 type nodeRecord struct {
-	Number, Lookups uint64
-	Forgotten       bool // It is only the first node of a file.
-	ID              entryID
-	Kind            uint32
-	Dir             entryID
-	Parent          uint64
-	Name            string
-	NamedIn         uint64
-	Unchecked       bool
-	Named           bool // Lookups find it by that name.
-	Ref             *api.Ref
-	At              write.Target
-	File            int // This counts from 1 in Files.
-	Gone            int // This is an index of goneReasons.
-	Promise         *promiseRecord
-	Openers         []openerRecord
-	Body            *bodyRecord
-	Touched         time.Time
+	Number, Lookups   uint64
+	Forgotten         bool // It is only the first node of a file.
+	ID                entryID
+	Kind              uint32
+	Dir               entryID
+	Parent            uint64
+	Name              string
+	NamedIn           uint64
+	Unchecked         bool
+	Named             bool // Lookups find it by that name.
+	Ref               *api.Ref
+	At                write.Target
+	File              int // This counts from 1 in Files.
+	Gone              int // This is an index of goneReasons.
+	Promise           *promiseRecord
+	Openers           []openerRecord
+	Body              *bodyRecord
+	Touched, MetRival time.Time
 
 	Mode, Rdev   uint32
 	Size         uint64
@@ -69,10 +71,19 @@ type nodeRecord struct {
 	MayWrite, MayDelete, MayExist, OldAllowance bool
 	MaxSize                                     uint64
 
-	DisplacedHere, Diverged, Paged, Shifted, Stale, Grown, Shrunk bool
+	DisplacedHere, Outdated, Diverged, Paged, Shifted, Stale, Grown, Shrunk bool
 }
 
 var goneReasons = []error{nil, errRemoved, errUnlinked}
+
+// refusalRecord is a lastFind whose open has spent Linux's one retry. The last three are of its rejoining, if it has one.
+type refusalRecord struct {
+	Thread     uint32
+	Retried    bool // It was the create that gave ESTALE, and nothing was refused.
+	Found      write.Target
+	First, Dir uint64
+	Name       string
+}
 
 type promiseRecord struct {
 	Dir, Handle uint64
@@ -99,7 +110,7 @@ type fileRecord struct {
 	Unsaved *editsRecord
 	Clones  []*api.Ref
 
-	Renamed, ReadToo, Announced, Written, OfPart, LostStart, OutlivedLock, OutranClones, Displaced bool
+	Renamed, ReadToo, Announced, Written, OfPart, ToBePart, LostStart, OutlivedLock, OutranClones, Displaced bool
 }
 
 // editsRecord has lists of one in place of pointers, since gob drops a pointer to zero.
@@ -135,7 +146,8 @@ type handleRecord struct {
 
 	Direct, Locker, ClosedByOpener, Heirless, MayContinue bool
 
-	Role role
+	Role        role
+	FailedWrite *failedWrite
 }
 
 type ownerRecord struct {
@@ -144,7 +156,6 @@ type ownerRecord struct {
 	Flock            bool
 	OpenFile, Handle uint64
 	Held, Here       []*api.LockRange
-	User             []uint32      // Its lock binds this one user's writes, or else everybody's.
 	Unheard          syscall.Errno // Unless it is 0, a release has failed with this.
 }
 
@@ -238,7 +249,7 @@ func recordFile(file *openFile, bytes write.State) fileRecord {
 	r := fileRecord{
 		First: file.first.number, State: file.state, Bytes: bytes, Clones: file.clones, Renamed: file.renamed,
 		ReadToo: file.readToo, Announced: file.announced, Written: file.written, OfPart: file.ofPart, Displaced: file.displaced,
-		LostStart: file.lostStart, OutlivedLock: file.outlivedLock, OutranClones: file.outranClones,
+		LostStart: file.lostStart, OutlivedLock: file.outlivedLock, OutranClones: file.outranClones, ToBePart: file.toBePart,
 	}
 	if e := file.unsaved; e != nil {
 		r.Unsaved = &editsRecord{
@@ -265,7 +276,7 @@ func (t *table) record(s *snapshot, files []*openFile) error {
 		}
 		s.Handles = append(s.Handles, handleRecord{
 			h.number, h.node.number, numbers[h.file], h.flags, h.opener, h.heir,
-			h.direct, h.locker, h.closedByOpener, h.heirless, h.mayContinue, h.role,
+			h.direct, h.locker, h.closedByOpener, h.heirless, h.mayContinue, h.role, h.failedWrite.Load(),
 		})
 	}
 	for _, n := range nodes {
@@ -273,6 +284,16 @@ func (t *table) record(s *snapshot, files []*openFile) error {
 		r.Named, r.File = t.names[n.name] == n, numbers[n.file]
 		r.Forgotten = t.nodes[n.number] != n
 		s.Nodes = append(s.Nodes, r)
+	}
+	for thread, find := range t.finds {
+		if find.mayWalkAgain() {
+			continue
+		}
+		r := refusalRecord{Thread: thread, Retried: !find.refused, Found: targetOf(find.sight)}
+		if to := find.rejoining; to != nil {
+			r.First, r.Dir, r.Name = to.first.number, to.dir.number, to.name
+		}
+		s.Refusals = append(s.Refusals, r)
 	}
 	return nil
 }
@@ -282,11 +303,11 @@ func recordNode(n *node) nodeRecord {
 	r := nodeRecord{
 		Number: n.number, Lookups: n.lookups, ID: n.id, Kind: n.kind,
 		Dir: n.name.dir, Parent: n.name.node, Name: n.name.name, NamedIn: n.parent, Unchecked: n.hasUncheckedPages(),
-		Ref: n.ref, At: targetOf(n.at), Gone: slices.Index(goneReasons, n.gone), Touched: n.touched,
+		Ref: n.ref, At: targetOf(n.at), Gone: slices.Index(goneReasons, n.gone), Touched: n.touched, MetRival: n.metRival,
 		Mode: a.mode, Rdev: a.rdev, Size: a.size, Mtime: a.mtime, Ctime: a.ctime,
 		Owner: a.owner, Target: a.target, Xattrs: a.xattrs,
 		MayWrite: may.write, MayDelete: may.delete, MayExist: may.exist, OldAllowance: may.old, MaxSize: may.maxSize,
-		DisplacedHere: n.displacedHere, Diverged: n.diverged, Paged: n.paged,
+		DisplacedHere: n.displacedHere, Outdated: n.outdated, Diverged: n.diverged, Paged: n.paged,
 		Shifted: n.shifted, Stale: n.stale, Grown: n.grown, Shrunk: n.shrunk,
 	}
 	if n.publishing.TryLock() {
@@ -315,12 +336,13 @@ func (f *handover) recordLocks(s *snapshot, claims int) (settled bool) {
 	var locks []*conn.Lock
 	s.Owners = nil
 	f.locks.holders.mu.Lock()
+	s.Places = maps.Clone(f.locks.holders.places)
 	for _, file := range f.locks.holders.files {
 		for _, o := range file.owners {
 			locks = append(locks, o.lock)
 			s.Owners = append(s.Owners, ownerRecord{
 				File: file.id, ID: o.id, Claim: o.lock.Claim(), Flock: o.flock,
-				OpenFile: numberOf(o.openFile), Handle: numberOf(o.handle), Here: o.here, User: []uint32{o.lock.User()},
+				OpenFile: numberOf(o.openFile), Handle: numberOf(o.handle), Here: o.here,
 			})
 			if o.release != nil {
 				s.Owners[len(s.Owners)-1].Unheard = errnoOf(o.release.err)
@@ -346,6 +368,7 @@ func (f *handover) restore(s *snapshot, bytes *os.File) (start func(), err error
 	}
 	t, nodes := f.table, map[uint64]*node{}
 	t.last = s.Last
+	maps.Copy(f.locks.holders.places, s.Places)
 	for _, r := range s.Nodes {
 		nodes[r.Number] = t.restoreNode(r)
 		nodes[r.Number].fetched = fetches{end: api.MaxFile}
@@ -376,11 +399,20 @@ func (f *handover) restore(s *snapshot, bytes *os.File) (start func(), err error
 		}
 	}
 	for _, r := range s.Handles {
-		f.calls.keepHandle(&handle{
+		h := &handle{
 			number: r.Number, node: nodes[r.Node], file: files[r.File], flags: r.Flags, opener: r.Opener,
 			heir: r.Heir, direct: r.Direct, locker: r.Locker, closedByOpener: r.ClosedByOpener, heirless: r.Heirless,
 			mayContinue: r.MayContinue, role: r.Role,
-		})
+		}
+		h.failedWrite.Store(r.FailedWrite)
+		f.calls.keepHandle(h)
+	}
+	for _, r := range s.Refusals {
+		find := lastFind{sight: sightOfTarget(r.Found), refused: !r.Retried, retried: r.Retried}
+		if first, dir := nodes[r.First], nodes[r.Dir]; first != nil && dir != nil {
+			find.rejoining = &rejoining{first, dir, r.Name}
+		}
+		t.setFind(r.Thread, find)
 	}
 	for _, r := range s.Listings {
 		l := f.restoreListing(r)
@@ -409,8 +441,8 @@ func (f *handover) resume(s *snapshot, files []*openFile) {
 	defer t.mu.Unlock()
 	for _, r := range s.Owners {
 		file, id := f.locks.holders.fileOf(r.File), ownerID{r.ID, r.Flock, t.handles[r.OpenFile]}
-		lock := f.conn.AssumeLock(r.Flock, r.Claim, append(r.User, conn.NoUser)[0], r.Held)
-		file.owners[id] = &owner{ownerID: id, file: file, lock: lock, handle: t.handles[r.Handle], here: r.Here, hasLocker: true}
+		lock := f.conn.AssumeLock(r.Flock, r.Claim, r.Held)
+		file.owners[id] = &owner{ownerID: id, file: file, lock: lock, handle: t.handles[r.Handle], here: r.Here}
 		if r.Unheard != 0 {
 			failed := &release{done: make(chan struct{}), err: r.Unheard}
 			close(failed.done)
@@ -429,12 +461,12 @@ func (f *handover) resume(s *snapshot, files []*openFile) {
 
 func (t *table) restoreNode(r nodeRecord) *node {
 	n := &node{number: r.Number, id: r.ID, kind: r.Kind, lookups: r.Lookups, name: kernelName{r.Dir, r.Parent, r.Name}, parent: r.NamedIn}
-	n.unchecked = r.Unchecked
+	n.unchecked, n.metRival = r.Unchecked, r.MetRival
 	n.nodeState = nodeState{
 		ref: r.Ref, at: sightOfTarget(r.At), gone: goneReasons[r.Gone], touched: r.Touched,
 		attrs:         attrs{r.Mode, r.Size, r.Mtime, r.Ctime, r.Owner, r.Rdev, r.Target, r.Xattrs},
 		allowance:     allowance{r.MayWrite, r.MayDelete, r.MayExist, r.MaxSize, r.OldAllowance},
-		displacedHere: r.DisplacedHere, diverged: r.Diverged, paged: r.Paged,
+		displacedHere: r.DisplacedHere, outdated: r.Outdated, diverged: r.Diverged, paged: r.Paged,
 		shifted: r.Shifted, stale: r.Stale, grown: r.Grown, shrunk: r.Shrunk,
 	}
 	for _, o := range r.Openers {
@@ -454,10 +486,9 @@ func restoreFile(r fileRecord, first *node) *openFile {
 	file := newOpenFile(0)
 	file.first, file.state, file.clones, file.renamed = first, r.State, r.Clones, r.Renamed
 	file.readToo, file.announced, file.written, file.ofPart = r.ReadToo, r.Announced, r.Written, r.OfPart
-	file.displaced = r.Displaced
+	file.displaced, file.toBePart = r.Displaced, r.ToBePart
 	file.lostStart, file.outlivedLock, file.outranClones = r.LostStart, r.OutlivedLock, r.OutranClones
 	if e := r.Unsaved; e != nil {
-		file.authors.Store(&[]uint32{conn.NoUser})
 		file.unsaved = &edits{
 			e.Wrote, firstOf(e.Size), firstOf(e.Mtime), firstOf(e.Mode), firstOf(e.UID), firstOf(e.GID),
 			e.Unprivileged, e.Ctime,

@@ -71,7 +71,7 @@ var rules = [...]struct {
 	clean:    {dirty, [events]action{announce, none, none, none, check, finish}},
 	dirty:    {dirty, [events]action{try, try, try, save, save, finish}},
 	failed:   {dirty, [events]action{resend, try, try, save, save, leave}},
-	removed:  {removed, [events]action{pass, pass, outlive, save, save, finish}},
+	removed:  {removed, [events]action{try, pass, outlive, save, save, finish}},
 	trashed:  {removed, [events]action{none, none, none, none, none, finish}},
 	scratch:  {scratch, [events]action{none, none, none, save, none, abandon}},
 	setAside: {setAside, [events]action{none, refuse, refuse, refuse, refuse, refuse}},

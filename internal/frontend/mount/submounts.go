@@ -8,9 +8,13 @@ package mount
 //
 // Every kernel exempts ENOMEM, so that stands in for the true error where something would be unmounted, and only there.
 // To answer with the old node instead would be a stale answer.
+//
+// Linux does the same if the name has another node than before, as a file has that another client has changed. So a
+// file on which something is mounted keeps its node.
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -39,12 +43,42 @@ func (f *fileNames) spareSubmounts(dir *node, name string, err error, status fus
 	var at string
 	var device uint64
 	f.table.locked(func() { at, device = f.table.kernelPath(f.table.child(dir, name)), f.table.device })
-	if at == "" || !f.submounts.within(device, at) {
+	if at == "" || !f.submounts.within(device, at, 0) {
 		return status
 	}
 	f.Logger.Warn("a lookup gives ENOMEM, since after any other error Linux would unmount what is mounted there",
 		"path", filepath.Join(f.dir, at), "error", err)
 	return fuse.Status(syscall.ENOMEM)
+}
+
+// searchShare bounds the time that lookups of changed files spend in searches: it is one part in so many.
+// A bind that is younger than the last search is missed meanwhile.
+const searchShare = 50
+
+var errMountPoint = fmt.Errorf("it has changed, its old bytes are open, and something is mounted on it: %w", syscall.ENOMEM)
+
+// isReplacedBy reports whether a lookup that has found s would give another node for the same file.
+func (n *node) isReplacedBy(s sight, a attrs) bool { return n.isFileOf(s, a) && !n.answersFor(s, a) }
+
+// keepMountPoint returns nil unless a lookup that has found s would unmount something from a file. It then returns the
+// file's node, which has moved on to s.
+func (f *fileNames) keepMountPoint(ctx context.Context, dir *node, name string, s sight, a attrs) (n *node, _ error) {
+	var at string
+	var device uint64
+	f.table.locked(func() {
+		if n = f.table.child(dir, name); n != nil && n.isReplacedBy(s, a) {
+			at, device = f.table.kernelPath(n), f.table.device
+		}
+	})
+	if device == 0 || at == "/" || !f.submounts.within(device, at, searchShare) {
+		return nil, nil
+	}
+	err := f.writers.renewInPlace(ctx, n, s)
+	if errors.Is(err, errOldInode) {
+		f.Logger.Warn("a lookup gives ENOMEM", "path", filepath.Join(f.dir, at), "error", errMountPoint)
+		return nil, errMountPoint
+	}
+	return n, err
 }
 
 // kernelPath returns the path in the mount by which the kernel knows a node, or "" if n is nil. If that cannot be told,
@@ -71,17 +105,20 @@ func (t *table) kernelPath(n *node) string {
 type submounts struct {
 	mu       sync.Mutex
 	searched time.Time // The last search began then.
+	took     time.Duration
 	paths    []string
 }
 
 // within reports whether anything is mounted at a path in the mount that has some device number, or beneath that path.
-func (s *submounts) within(device uint64, dir string) bool {
+// The last search serves for pause times as long as it took.
+func (s *submounts) within(device uint64, dir string, pause time.Duration) bool {
 	asked := time.Now()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !s.searched.After(asked) {
+	if !s.searched.Add(pause * s.took).After(asked) {
 		s.searched = time.Now()
 		s.paths = findSubmounts(device)
+		s.took = time.Since(s.searched)
 	}
 	for _, at := range s.paths {
 		if api.Within(at, dir) {

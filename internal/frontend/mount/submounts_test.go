@@ -53,3 +53,33 @@ damaged
 		t.Errorf("got %q, want %q", got, want)
 	}
 }
+
+func TestAnothersChangeUnmountsNothingFromAFile(t *testing.T) {
+	r := newLoneRig(t)
+	m, other := r.mount(Config{}), r.mount(Config{})
+	r.replace("/raw", "reads")
+	if err := unix.Mount(m.at("raw"), m.at("raw"), "", unix.MS_BIND, ""); err != nil {
+		t.Skip("this user may not bind:", err)
+	}
+	defer func() { r.ok(unix.Unmount(m.at("raw"), unix.MNT_DETACH)) }()
+	r.ok(unix.Mount("", m.at("raw"), "", unix.MS_REMOUNT|unix.MS_BIND|unix.MS_RDONLY, ""))
+	stays := func(want string) {
+		t.Helper()
+		r.settle()
+		r.shows(m.at("raw"), want)
+		r.fails(os.WriteFile(m.at("raw"), nil, 0o644), syscall.EROFS)
+	}
+	r.ok(os.Chmod(other.at("raw"), 0o600))
+	stays("reads")
+	if mode := r.stat(m.at("raw")).Mode(); mode != 0o600 {
+		t.Errorf("the mode is %v", mode)
+	}
+	reader := r.openToRead(m.at("raw"))
+	r.ok(appendTo(other.at("raw"), []byte(" and more")))
+	stays("reads and more")
+	r.write(other.at("raw"), "new")
+	r.fails(unix.Stat(m.at("raw"), &unix.Stat_t{}), syscall.ENOMEM)
+	r.reads(reader, "reads and more")
+	r.ok(reader.Close())
+	stays("new")
+}

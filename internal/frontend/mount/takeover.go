@@ -147,6 +147,9 @@ func (f *handover) handOver(peer *net.UnixConn) error {
 		return refuse(err)
 	}
 
+	if count := f.files.keeper.unkeptCount(); count > 0 { // It is refused before any program has to wait.
+		return refuse(fmt.Errorf("%d failed saves are only in its memory: make room in the spool %s", count, f.Spool))
+	}
 	paused, err := f.device.Pause(ctx)
 	if err != nil {
 		return refuse(fmt.Errorf("system calls are still waiting for the servers or the store: %w", err))

@@ -10,7 +10,10 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"os/exec"
 	"reflect"
+	"runtime"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -18,6 +21,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"github.com/coppicefs/coppice/client"
@@ -257,8 +261,8 @@ func TestNoCallFailsWhileABusyMountIsTakenOver(t *testing.T) {
 // can do without it, and then count it here.
 func TestATakeOverKnowsEveryField(t *testing.T) {
 	for kind, want := range map[reflect.Type]int{
-		reflect.TypeFor[node](): 18, reflect.TypeFor[nodeState](): 16, reflect.TypeFor[handle](): 17,
-		reflect.TypeFor[openFile](): 30, reflect.TypeFor[owner](): 8, reflect.TypeFor[write.Handle](): 28,
+		reflect.TypeFor[node](): 18, reflect.TypeFor[nodeState](): 17, reflect.TypeFor[handle](): 19,
+		reflect.TypeFor[openFile](): 30, reflect.TypeFor[owner](): 7, reflect.TypeFor[write.Handle](): 28,
 		reflect.TypeFor[storedBody](): 5,
 	} {
 		if kind.NumField() != want {
@@ -304,4 +308,54 @@ func TestAListingStaysPinnedThroughATakeOver(t *testing.T) {
 	r.await("the old process pins it", func() bool { return pinsSoFar() > 0 })
 	r.ok(m.start(m.config))
 	r.await("the new one does too", func() bool { return pinsSoFar() > 1 })
+}
+
+// Linux walks a path again only once, so the next process must know that the last has asked for that.
+func TestATakeOverDoesNotRefuseAnOpenTwice(t *testing.T) {
+	r := newRig(t)
+	m := r.relay(Config{})
+	r.replace("/old", "text")
+	r.openToRead(m.at("old"))
+	r.moves("/old", "/new")
+	open := func() (uint64, fuse.Status) {
+		header := fuse.InHeader{NodeId: fuse.FUSE_ROOT_ID, Caller: fuse.Caller{Pid: 1 << 23}}
+		var found fuse.EntryOut
+		r.answers(m.fs.Lookup(nil, &header, "new", &found), fuse.OK)
+		header.NodeId = found.NodeId
+		return found.NodeId, m.fs.Open(nil, &fuse.OpenIn{InHeader: header}, new(fuse.OpenOut))
+	}
+	first := m.node("old").number
+	_, status := open()
+	r.answers(status, fuse.Status(syscall.ESTALE))
+	r.ok(m.start(m.config))
+	if node, status := open(); node != first || !status.Ok() {
+		t.Errorf("the second walk gave the node %d, and not %d, and its open %v", node, first, status)
+	}
+}
+
+func TestAWaiterKeepsItsPlaceThroughATakeOver(t *testing.T) {
+	r := newLoneRig(t)
+	m, other := r.relay(Config{}), r.mount(Config{})
+	r.replace("/turn", "")
+	holder := r.openToRead(other.at("turn"))
+	r.ok(flock(holder, unix.LOCK_EX))
+	awaitWaiters := func(want int) {
+		r.await("the waits have begun", func() bool {
+			stacks := make([]byte, 16<<20)
+			return strings.Count(string(stacks[:runtime.Stack(stacks, true)]), "(*Lock).await(") == want
+		})
+	}
+	order := r.TempDir() + "/order"
+	var waiters []*exec.Cmd // A signal would end a wait of this process, and the runtime sends those.
+	for i, dir := range []string{m.dir, other.dir} {
+		waiter := exec.Command("flock", dir+"/turn", "sh", "-c", `printf $0 >>"$1"`, strconv.Itoa(i+1), order)
+		r.ok(waiter.Start())
+		waiters = append(waiters, waiter)
+		awaitWaiters(i + 1)
+	}
+	r.ok(m.start(m.config))
+	awaitWaiters(2)
+	r.ok(flock(holder, unix.LOCK_UN))
+	r.ok(errors.Join(waiters[0].Wait(), waiters[1].Wait()))
+	r.shows(order, "12")
 }

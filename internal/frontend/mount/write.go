@@ -29,8 +29,9 @@ const (
 // Write goes to the spool. The kernel's offset for an append is only where it thinks that the file ends.
 func (f *fileCalls) Write(signal <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
 	h := f.table.handle(in.Fh)
-	c := f.changingThrough(signal, in.Caller, h)
+	c := f.changing(signal, in.Caller)
 	offset := int64(in.Offset)
+	earlier := h.failedWrite.Load()
 	var err error
 	switch {
 	case in.WriteFlags&fuse.WRITE_CACHE != 0:
@@ -42,15 +43,18 @@ func (f *fileCalls) Write(signal <-chan struct{}, in *fuse.WriteIn, data []byte)
 	default:
 		err = f.writeCached(c, h, in, data)
 	}
-	if err != nil {
-		return 0, c.end(err)
+	status := c.end(err)
+	if in.WriteFlags&fuse.WRITE_CACHE == 0 {
+		h.noteOutcome(in, status, earlier)
 	}
-	return uint32(len(data)), c.end(nil)
+	if err != nil {
+		return 0, status
+	}
+	return uint32(len(data)), status
 }
 
 // write returns the offset at which this mount shows the data.
 func (f *fileCalls) write(ctx context.Context, h *handle, in *fuse.WriteIn, data []byte) (offset int64, err error) {
-	file := h.file
 	offset = int64(in.Offset)
 	// Linux sends an fsync only after a write through its cache. O_SYNC includes O_DSYNC.
 	synchronous := h.direct && in.Flags&syscall.O_DSYNC != 0
@@ -59,10 +63,13 @@ func (f *fileCalls) write(ctx context.Context, h *handle, in *fuse.WriteIn, data
 			return offset, err
 		}
 	}
-	if err := file.mu.LockWithin(ctx); err != nil {
-		return offset, err
-	}
-	if err := f.files.awaitRest(ctx, file, h.node); err != nil {
+	file, err := f.table.lockFileAt(h.node, func(file *openFile) error {
+		if err := file.mu.LockWithin(ctx); err != nil {
+			return err
+		}
+		return f.files.awaitRest(ctx, file, h.node)
+	})
+	if err != nil {
 		return offset, err
 	}
 	defer file.mu.Unlock()
@@ -78,7 +85,7 @@ func (f *fileCalls) write(ctx context.Context, h *handle, in *fuse.WriteIn, data
 		return offset, err
 	}
 	if !appending {
-		if err := f.permitChange(h); err != nil {
+		if err := f.permitChange(ctx, h, uint64(offset), uint64(len(data))); err != nil {
 			return offset, err
 		}
 		f.noteWrite(h)
@@ -102,6 +109,8 @@ func (f *fileCalls) write(ctx context.Context, h *handle, in *fuse.WriteIn, data
 	err = f.files.step(ctx, file, onSync)
 	if appending {
 		h.noteAppend(in, err)
+	} else if err == nil {
+		err = f.checkSync(ctx, h)
 	}
 	return offset, err
 }
@@ -140,18 +149,35 @@ func (f *fileCalls) dropPages(h *handle, offset int64, length int, mapped bool) 
 			f.dropBypassed(h, n, offset, length)
 		}
 	}
+	if !mapped && h.direct { // A write through the cache has a page locked, for which another node's might wait.
+		f.publishBeside(h.node)
+	}
+}
+
+// publishBeside follows a change through n, and tells the kernel the size of the other open nodes that show it.
+// Linux ends a sendfile or a copy_file_range at the size that it has, and sends no request first.
+func (f *fileCalls) publishBeside(n *node) {
+	var others []*node
+	f.table.locked(func() {
+		for _, other := range f.table.open[n.id] {
+			if other != n && other.file != nil && other.file == n.file {
+				others = append(others, other)
+			}
+		}
+	})
+	for _, other := range others {
+		f.publish(other)
+	}
 }
 
 // permitSize refuses a change that reaches up to end, if it is known that the change could not be saved.
 // Like resize, it runs under the file's mu.
 func (f *fileCalls) permitSize(ctx context.Context, n *node, file *openFile, end uint64) error {
-	if file.state == setAside {
-		return errSetAside
-	}
-	if err := f.admitAuthor(ctx, file); err != nil {
-		return err
-	}
 	switch {
+	case file.state == setAside:
+		return errSetAside
+	case f.conn.Fenced():
+		return client.ErrLockLost
 	case end > api.MaxFile:
 		return syscall.EFBIG
 	case end > uint64(file.bytes.Size()):
@@ -172,6 +198,7 @@ func (f *fileCalls) resize(ctx context.Context, n *node, file *openFile, size ui
 		return err
 	}
 	file.ofPart = file.ofPart && size > 0
+	file.toBePart = file.toBePart && size > 0
 	file.lostStart = file.lostStart && size > 0
 	f.files.modified(file, dropSetID)
 	f.table.locked(func() {
@@ -187,13 +214,13 @@ func (f *fileCalls) resize(ctx context.Context, n *node, file *openFile, size ui
 
 // unresized is what resize changes of a file, beside its bytes.
 type unresized struct {
-	state             fileState
-	ofPart, lostStart bool
-	roles             map[*handle]role
+	state                       fileState
+	ofPart, toBePart, lostStart bool
+	roles                       map[*handle]role
 }
 
 func (f *fileCalls) beforeResize(file *openFile) (before unresized) {
-	f.table.locked(func() { before = unresized{file.state, file.ofPart, file.lostStart, file.roles()} })
+	f.table.locked(func() { before = unresized{file.state, file.ofPart, file.toBePart, file.lostStart, file.roles()} })
 	return before
 }
 
@@ -207,7 +234,7 @@ func (f *fileCalls) afterResize(file *openFile, before unresized, err error) err
 	if before.state != clean || !file.bytes.Revert() {
 		return fmt.Errorf("%w, and the truncation goes with the next save: %v", syscall.ETIMEDOUT, err)
 	}
-	file.state, file.ofPart, file.lostStart = before.state, before.ofPart, before.lostStart
+	file.state, file.ofPart, file.toBePart, file.lostStart = before.state, before.ofPart, before.toBePart, before.lostStart
 	f.table.locked(func() {
 		file.unsaved = nil
 		for h, r := range before.roles {
@@ -223,7 +250,7 @@ func (f *fileCalls) afterResize(file *openFile, before unresized, err error) err
 // CopyFileRange shares the source's chunks. On EOPNOTSUPP the kernel reads and writes instead.
 func (f *fileCalls) CopyFileRange(signal <-chan struct{}, in *fuse.CopyFileRangeIn) (uint32, fuse.Status) {
 	to := f.table.handle(in.FhOut)
-	c := f.changingThrough(signal, in.Caller, to)
+	c := f.changing(signal, in.Caller)
 	length, err := f.copyRange(c, f.table.handle(in.FhIn), to, in)
 	if err != nil {
 		return 0, c.end(err)
@@ -233,7 +260,7 @@ func (f *fileCalls) CopyFileRange(signal <-chan struct{}, in *fuse.CopyFileRange
 }
 
 func (f *fileCalls) copyRange(ctx context.Context, from, to *handle, in *fuse.CopyFileRangeIn) (uint64, error) {
-	part, err := f.showsPart(ctx, from, to.file, in.Pid)
+	part, err := f.showsPart(ctx, from, f.table.stateOf(to.node).file, in.Pid)
 	if err != nil {
 		return 0, err
 	}
@@ -249,21 +276,23 @@ func (f *fileCalls) copyRange(ctx context.Context, from, to *handle, in *fuse.Co
 	if err != nil {
 		return 0, err
 	}
-	file := to.file
-	if err := file.mu.LockWithin(ctx); err != nil {
+	file, err := f.table.lockToWrite(ctx, to)
+	if err != nil {
 		return 0, err
 	}
 	defer file.mu.Unlock()
-	if err := f.permitChange(to); err != nil {
+	if !shares || file.nameless() {
+		length = 0 // The kernel will write those bytes.
+	}
+	if err := f.permitChange(ctx, to, in.OffOut, length); err != nil {
 		return 0, err
 	}
 	if part && !file.ofPart && file.state != scratch {
 		if err := f.files.save(ctx, file, write.SaveOptions{Partial: true}); err != nil {
 			return 0, err
 		}
-		file.ofPart = true
 	}
-	if !shares || file.nameless() {
+	if length == 0 {
 		return 0, syscall.EOPNOTSUPP
 	}
 	if err := f.permitSize(ctx, to.node, file, in.OffOut+length); err != nil {
@@ -273,13 +302,17 @@ func (f *fileCalls) copyRange(ctx context.Context, from, to *handle, in *fuse.Co
 	f.noteWrite(to)
 	shared := &api.FileRange{Path: source.path, At: conn.At(source.version), Offset: in.OffIn, Length: length}
 	err = file.bytes.CopyRange(ctx, int64(in.OffOut), shared)
-	f.files.modified(file, false)
+	f.files.modified(file, dropsSetID(in.Caller))
 	if err == nil {
 		f.noteBypass(to, int64(in.OffOut), int(length))
 	}
 	f.files.noteFailure(file, err)
 	return length, err
 }
+
+// dropsSetID is for a change whose request does not say whether its caller may keep the set-id bits.
+// Linux leaves those to the mount (HANDLE_KILLPRIV_V2), and does not tell it of capabilities.
+func dropsSetID(caller fuse.Caller) bool { return caller.Uid != 0 }
 
 // mayShare reports false if a range is short, or if its file only refers to some of it, as an imported one does.
 func (f *fileCalls) mayShare(ctx context.Context, source sight, offset, length uint64) (bool, error) {

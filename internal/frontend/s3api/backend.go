@@ -2,6 +2,7 @@ package s3api
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -33,6 +34,11 @@ type call struct {
 	http      *fasthttp.RequestCtx
 	deletes   *sweep.Memory
 	began     time.Time
+	shared    struct { // See findSweep.
+		once  sync.Once
+		found *api.FoundSweep
+		err   error
+	}
 
 	hoistedMetadata map[string]string // This came as parameters.
 	form            *form             // This is nil unless the request is one.

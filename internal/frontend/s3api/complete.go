@@ -108,7 +108,6 @@ func (c *call) join(ctx context.Context, u upload, in *s3.CompleteMultipartUploa
 		s = s.knowing(notes...)
 		when := conditions{in.IfMatch, in.IfNoneMatch}
 		m := l.seal(size)
-		s.keepGroup(m, s.notes[fieldChosenGID])
 		switch {
 		case draft != "":
 			if !slices.ContainsFunc(stored, func(p part) bool { return p.name == path.Base(draft) && p.size == size }) {

@@ -3,6 +3,7 @@ package s3api
 import (
 	"github.com/versity/versitygw/s3err"
 
+	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 )
 
@@ -21,7 +22,7 @@ func (when conditions) check(s sight, tx *client.Tx) (replace bool, err error) {
 	o, exists := s.object()
 	last := s.last()
 	switch {
-	case last.IsDir() && !s.folder:
+	case last.IsDir() && !s.folder && !isUnseen(last):
 		return false, errIsDirectory
 	case last.Entry != nil && !last.IsDir() && s.folder:
 		return false, errParentIsFile
@@ -36,7 +37,15 @@ func (when conditions) check(s sight, tx *client.Tx) (replace bool, err error) {
 	if conditional && last.Entry != nil {
 		tx.IfUnchanged(s.path, s.seen)
 	}
+	if last.IsDir() && !s.folder {
+		tx.IfUnchanged(s.path, s.seen).Remove(s.path, client.RemoveOptions{Only: api.Kind_DIRECTORY})
+	}
 	return !conditional || exists, s.makeRoom(tx)
+}
+
+// isUnseen reports whether a directory is empty and is no object. No listing shows that, so it gives way to a key.
+func isUnseen(dir client.Info) bool {
+	return dir.Files+dir.Directories == 0 && dir.Attrs[labelAttr] == nil && dir.Quota == nil
 }
 
 // content is the bytes of a file that is about to be put: inline, or stored under a write lease.

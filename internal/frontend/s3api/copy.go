@@ -49,6 +49,11 @@ func (c *call) copyObject(ctx context.Context, in *s3response.CopyObjectInput) (
 				return err
 			}
 		}
+		if from.place != to && from.version == "" {
+			if note := c.deletes.NoteOfCopy(c.targetAt(from.sight), from.seen); note != nil {
+				tx.Add(note.Op())
+			}
+		}
 		m = l.seal(from.length)
 		return c.clone(from, s.knowing(from.noteModels()), tx, when, m, stored.edits)
 	})
@@ -84,7 +89,7 @@ func (c *call) source(ctx context.Context, header string, when protocol.PreCondi
 		err = s3err.GetAPIError(s3err.ErrPreconditionFailed)
 	}
 	if err == nil {
-		c.noteRead(s)
+		c.noteRead(ctx, s)
 	}
 	return excerpt{sight: s, object: o, length: o.size()}, err
 }
@@ -135,7 +140,6 @@ func (c *call) clone(from excerpt, to sight, tx *client.Tx, when conditions, m c
 	if from.place != to.place {
 		options.Replace = replace
 		tx.Copy(from.path, to.path, options)
-		to.keepGroup(m, from.chosenGroup())
 	}
 	if len(edits) > 0 { // They overwrite only the clone, which is not to go to the trash.
 		tx.Patch(&api.Patch{Path: to.path, Edits: edits, Base: math.MaxUint64})

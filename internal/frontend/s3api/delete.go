@@ -1,6 +1,7 @@
 package s3api
 
 import (
+	"cmp"
 	"context"
 	"encoding/xml"
 	"errors"
@@ -95,8 +96,9 @@ func (c *call) remove(ctx context.Context, bucket string, id types.ObjectIdentif
 	}
 	outright := true // An empty folder is removed, which even a full store takes.
 	var removal *sweep.Removal
+	var last sight
 	plan := func(s sight, tx *client.Tx) (err error) {
-		removal = nil
+		removal, last = nil, s
 		o, ok := s.object()
 		if !ok {
 			return nil
@@ -112,6 +114,9 @@ func (c *call) remove(ctx context.Context, bucket string, id types.ObjectIdentif
 				return err
 			}
 			tx.Add(&api.Op{Op: &api.Op_Remove{Remove: &api.Remove{Path: p.path, Only: api.Kind_FILE, Look: removal.Look}}})
+			if note := removal.Note(); note != nil {
+				tx.Add(note.Op())
+			}
 		case outright && o.Files+o.Directories == 0 && o.Quota == nil:
 			tx.IfUnchanged(p.path, s.seen).Remove(p.path, client.RemoveOptions{Only: api.Kind_DIRECTORY})
 		default:
@@ -124,8 +129,15 @@ func (c *call) remove(ctx context.Context, bucket string, id types.ObjectIdentif
 		outright = false
 		version, err = c.change(ctx, p, plan)
 	}
-	if removal != nil {
-		removal.Done(version, err)
+	if removal == nil || last.last().GetWriter() != nil && errors.Is(err, client.ErrBusy) { // Its writer has kept it, and no guard.
+		return p, err
+	}
+	removal.Done(version, err)
+	if !errors.Is(err, client.ErrBusy) {
+		return p, err
+	}
+	if note := removal.NoteOfRefusal(last.seen, version); note != nil { // The client may try again at another endpoint.
+		err = cmp.Or(c.commitNote(ctx, note), err)
 	}
 	return p, err
 }

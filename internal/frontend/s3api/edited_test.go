@@ -1,11 +1,14 @@
 package s3api
 
 import (
+	"crypto/md5"
 	"fmt"
+	"net/http"
 	"strings"
 	"testing"
 	"time"
 
+	signer "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"github.com/coppicefs/coppice/api"
@@ -53,4 +56,31 @@ func TestAnETagShowsARestoreThatATimeDoesNot(t *testing.T) {
 	r.expect("by its time", r.fetch(in), "NotModified")
 	in.IfNoneMatch = cached.ETag
 	r.expect("by its ETag too", r.fetch(in), "monday")
+}
+
+// s3cmd sends no User-Agent. If the ETag is no MD5 it looks for one in its own metadata, and without that compares only sizes.
+func TestAClientThatComparesSumsSeesAChangeOfTheSameSize(t *testing.T) {
+	r := newRig(t)
+	sumOf := func(text string) string {
+		must(r.tree.Put(r.ctx(), "/runs/verdict", []byte(text), client.PutOptions{Replace: true}))
+		request := must(http.NewRequest(http.MethodHead, *r.Options().BaseEndpoint+"/runs/verdict", nil))
+		request.Header.Set(contentSHA256, "UNSIGNED-PAYLOAD")
+		request.Header.Set("User-Agent", "")
+		must(0, signer.NewSigner().SignHTTP(r.ctx(), rigKeys, request, "UNSIGNED-PAYLOAD", "s3", DefaultRegion, time.Now()))
+		response := must(http.DefaultClient.Do(request))
+		defer response.Body.Close()
+		return response.Header.Get("X-Amz-Meta-S3cmd-Attrs")
+	}
+	r.expect("a small file's sum", sumOf("FAIL"), fmt.Sprintf("md5:%x", md5.Sum([]byte("FAIL"))))
+	before, after := sumOf(strings.Repeat("a", maxSummed+1)), sumOf(strings.Repeat("b", maxSummed+1))
+	if before == after || strings.Contains(after, "-") {
+		t.Errorf("a large file's sum has gone from %q to %q", before, after)
+	}
+	r.expect("what other clients get", fmt.Sprint(must(r.head("verdict")).Metadata), "map[]")
+
+	// To modify a file, or copy it in parts, s3cmd sends back what its HEAD has given.
+	must(r.CopyObject(r.ctx(), &s3.CopyObjectInput{
+		Bucket: bucket, Key: new("copy"), CopySource: new("runs/verdict"), MetadataDirective: "REPLACE", Metadata: map[string]string{"s3cmd-attrs": after},
+	}))
+	r.expect("a copy's metadata", fmt.Sprint(must(r.head("copy")).Metadata), "map[]")
 }

@@ -3,7 +3,7 @@
 // parses requests and checks signatures, and it reaches the tree only through
 // the client package, with the rights of whoever signed the request.
 //
-// Between requests an endpoint keeps only what guards deletes (listings). So any of them may serve the next
+// Between requests an endpoint keeps only what guards deletes (listings, sweeps). So any of them may serve the next
 // page of a listing or the next part of an upload:
 //
 //   - What S3 knows of an object beyond its bytes is an attribute of the entry (label).

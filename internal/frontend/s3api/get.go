@@ -3,6 +3,8 @@ package s3api
 import (
 	"bufio"
 	"context"
+	"crypto/md5"
+	"encoding/hex"
 	"fmt"
 	"io"
 	"net"
@@ -20,6 +22,13 @@ import (
 	"github.com/coppicefs/coppice/api"
 )
 
+const (
+	// maxSummed is the size of the largest file that a HEAD may read.
+	maxSummed = 1 << 20
+	// s3cmdAttrs is the metadata in which s3cmd looks for a sum, and unknownSum begins a value that stands in for one.
+	s3cmdAttrs, unknownSum = "s3cmd-attrs", "md5:unknown"
+)
+
 // excerpt is the bytes of an object that a request asks for.
 type excerpt struct {
 	sight
@@ -28,8 +37,32 @@ type excerpt struct {
 }
 
 func (c *call) headObject(ctx context.Context, in *s3.HeadObjectInput) (*s3.HeadObjectOutput, error) {
-	head, _, err := c.describe(ctx, in)
+	head, e, err := c.describe(ctx, in)
+	if err == nil && len(c.http.UserAgent()) == 0 && e.object.label[fieldETag] == "" && len(head.Metadata) == 0 {
+		head.Metadata = map[string]string{s3cmdAttrs: c.sumFor(ctx, e)}
+	}
 	return head, err
+}
+
+// sumFor stands in for the MD5 of a file that has not come through S3. s3cmd, which sends no User-Agent, asks for that
+// by a HEAD, and without one its sync takes any two files of one size to be the same.
+// A file that is large, or cannot be read, gets a sum that matches no other.
+func (c *call) sumFor(ctx context.Context, e excerpt) string {
+	unknown := unknownSum + strings.Trim(strings.ReplaceAll(e.object.etag, "-", ""), `"`)
+	if e.object.size() > maxSummed {
+		return unknown
+	}
+	e.offset, e.length = 0, e.object.size()
+	body, err := c.open(ctx, e)
+	if err != nil {
+		return unknown
+	}
+	defer body.Close()
+	sum := md5.New()
+	if _, err := io.Copy(sum, body); err != nil {
+		return unknown
+	}
+	return "md5:" + hex.EncodeToString(sum.Sum(nil))
 }
 
 func (c *call) getObject(ctx context.Context, in *s3.GetObjectInput) (*s3.GetObjectOutput, error) {
@@ -44,7 +77,7 @@ func (c *call) getObject(ctx context.Context, in *s3.GetObjectInput) (*s3.GetObj
 	if err != nil {
 		return nil, err
 	}
-	c.noteRead(e.sight)
+	c.noteRead(ctx, e.sight)
 	out := &s3.GetObjectOutput{
 		Body: body, ContentLength: h.ContentLength, ContentRange: h.ContentRange, AcceptRanges: h.AcceptRanges, PartsCount: h.PartsCount,
 		ETag: h.ETag, LastModified: h.LastModified, VersionId: h.VersionId, Metadata: h.Metadata, TagCount: h.TagCount,

@@ -77,6 +77,9 @@ func (o object) head() *s3.HeadObjectOutput {
 func (c *call) metadata(fromHeaders map[string]string) map[string]string {
 	all := maps.Clone(c.hoistedMetadata)
 	maps.Copy(all, fromHeaders)
+	if strings.HasPrefix(all[s3cmdAttrs], unknownSum) { // s3cmd has this from a HEAD, and would check each download against it.
+		delete(all, s3cmdAttrs)
+	}
 	return all
 }
 

@@ -47,7 +47,7 @@ func (c *call) list(ctx context.Context, bucket string, prefix, delimiter *strin
 		err = errExpired
 	}
 	if err == nil && live && q.limit > 0 {
-		c.noteListed(bucket, q, found, s.seen)
+		c.noteListed(bucket, q, found, s)
 	}
 	if err != nil || !found.truncated {
 		return found, cursor{}, err

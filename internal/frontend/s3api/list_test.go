@@ -105,6 +105,13 @@ func TestADirectoryWaitsForItsTurnAcrossBatches(t *testing.T) {
 	r.expect("rolled up", fmt.Sprint(r.listAll(s3.ListObjectsV2Input{Bucket: bucket, Delimiter: new("-")})), "[a- a. a/file]")
 }
 
+func TestAListingLeavesOutWhatATaskHasYetToPublish(t *testing.T) {
+	r, parents := newRig(t), client.PutOptions{Parents: true}
+	must(r.tree.Begin().Put("/runs/42/in", nil, parents).Put("/runs/42/"+api.StageName(1)+"/out", nil, parents).Commit(r.ctx()))
+	r.expect("all", fmt.Sprint(r.listAll(s3.ListObjectsV2Input{Bucket: bucket})), "[42/in]")
+	r.expect("one level", fmt.Sprint(r.listAll(s3.ListObjectsV2Input{Bucket: bucket, Prefix: new("42/"), Delimiter: new("/")})), "[42/in]")
+}
+
 func TestEveryPageIsFromTheFirstPagesVersion(t *testing.T) {
 	r := newRig(t)
 	for _, key := range []string{"a/1", "a/2", "b/3"} {

@@ -9,18 +9,13 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/lab/known"
 	"github.com/coppicefs/coppice/internal/lab/ports"
 )
 
 func TestADeleteTakesNoArrivalThatItDoesNotKnowOf(t *testing.T) {
 	const swap = "move run aside; move rerun run"
-	r := newRig(t)
-	var reserved ports.Set
-	t.Cleanup(reserved.Release)
-	config := Config{Listen: must(reserved.Any()), Keys: OneKey{"id", "secret", r.tree}, ListingsDir: t.TempDir()}
-	url, stop := serveUntilStopped(t, config)
-	r.Client = dial(url, "id", "secret")
-	for name, story := range map[string]string{
+	tell(t, map[string]string{
 		"a swapped run":                   "list run/; " + swap + "; refused run/a/1; refused run/a/1; restart; refused run/a/1; read run/a/1; delete run/a/1",
 		"a batch":                         "list run/; " + swap + "; batch run/a/1",
 		"a replaced file":                 "list run/; move result run/z/1; refused run/z/1; list run/; refused run/z/1; named run/z/1",
@@ -29,19 +24,22 @@ func TestADeleteTakesNoArrivalThatItDoesNotKnowOf(t *testing.T) {
 		"a look at the head":              "list run/; " + swap + "; head run/a/1; refused run/a/1",
 		"directory by directory":          "dir run/; dir run/a/; delete run/a/1; move result run/z/2; dir run/z/; refused run/z/2; delete run/z/1",
 		"page by page":                    "page run/; delete run/a/1; move result run/z/2; page run/ run/a/1; page run/ run/z/1; refused run/z/2",
-		"a queue":                         "list run/; delete run/a/1; move result run/a/2; list run/; delete run/a/2",
+		"a queue":                         "move rerun/a/1 run/a/1; list run/; delete run/a/1; move result run/a/2; list run/; delete run/a/2",
+		"a second listing":                "list run/; delete run/a/1; move result run/a/2; list run/; refused run/a/2",
+		"two runs that were moved in":     "move rerun/a run/41; list run/41; delete run/41/1; move rerun/z run/42; list run/42; refused run/42/1",
+		"a move by copying":               "list run/; read run/a/1; read run/z/1; move result run/z/2; list run/; refused run/z/2",
 		"no listing":                      swap + "; delete run/a/1",
 		"a key not listed":                "list run/; move result run/z/2; refused run/z/2; list run/; refused run/z/2",
 		"a key used again":                "list run/; delete run/a/1; put run/a/tmp; move run/a/tmp run/a/1; delete run/a/1",
 		"a key that was read":             "list run/; move result run/z/1; read run/z/1; delete run/z/1",
 		"a key put afterwards":            "list run/; " + swap + "; put run/a/1; delete run/a/1",
-		"a prefix not listed":             "dir run/; list run/a/; delete run/a/1; put run/n/1; move result run/n/2; list run/n/; delete run/n/2",
+		"a prefix not listed":             "dir run/; list run/a/; delete run/a/1; put run/n/1; move result run/n/2; list run/n/; refused run/n/2",
 		"a look at what was refused":      "list run/; move result run/z/1; refused run/z/1; read run/z/1; delete run/z/1",
 		"a save in a second task":         "dir run/; list run/a/; delete run/a/1; move run/z/1 run/z/2; list run/z/; delete run/z/2",
 		"a result read by name":           "dir run/; list run/a/; delete run/a/1; move result run/z/2; read run/z/2; list run/z/; delete run/z/2",
 		"a deep arrival":                  "dir run/; list run/a/; delete run/a/1; move rerun run/z/in; list run/z/; refused run/z/in/a/1",
 		"a swapped prefix":                "move rerun/z run/y; dir run/; list run/a/; delete run/a/1; move run/z aside; move run/y run/z; list run/z/; refused run/z/1",
-		"a second round of queues":        "dir run/; list run/a/; delete run/a/1; list run/z/; delete run/z/1; move result run/z/2; list run/z/; delete run/z/2",
+		"a second round of queues":        "dir run/; list run/a/; delete run/a/1; list run/z/; delete run/z/1; move result run/z/2; list run/z/; read run/z/2; delete run/z/2",
 		"a second look at the top":        "dir run/; list run/a/; delete run/a/1; move result run/z/2; dir run/; list run/z/; refused run/z/2",
 		"a read in an idle queue":         "dir run/; list run/a/; delete run/a/1; move result run/z/2; dir run/; list run/z/; read run/z/2; delete run/z/2",
 		"prefixes without a slash":        "dir run/; list run/a; delete run/a/1; move result run/z/2; list run/z; refused run/z/2",
@@ -58,13 +56,44 @@ func TestADeleteTakesNoArrivalThatItDoesNotKnowOf(t *testing.T) {
 		"a sweep across endpoints":        "dir run/; dir run/a/; delete run/a/1; move result run/z/2; reboot; dir run/z/; reboot; refused run/z/2",
 		"pages across endpoints":          "page run/; delete run/a/1; move result run/z/2; page run/ run/a/1; reboot; page run/ run/z/1; refused run/z/2",
 		"a retry across endpoints":        "list run/; move result run/z/1; refused run/z/1; reboot; list run/; refused run/z/1",
-		"a queue across endpoints":        "list run/; delete run/a/1; move result run/z/1; list run/; reboot; delete run/z/1",
+		"a queue across endpoints":        "move rerun/z/1 run/z/2; list run/; delete run/z/2; move result run/z/1; list run/; reboot; delete run/z/1",
 		"a read across endpoints":         "list run/; move result run/z/1; refused run/z/1; read run/z/1; reboot; list rerun/; reboot; delete run/z/1",
 		"a name across endpoints":         "list run/; delete run/a/1; put run/a/tmp; move run/a/tmp run/a/1; reboot; delete run/a/1",
+		"the first delete at a second":    "list run/a/; delete run/a/1; move result run/z/2; via 2; list run/z/; refused run/z/2; delete run/z/1",
+		"a swap before a second":          "list run/a/; delete run/a/1; " + swap + "; via 2; list run/z/; refused run/z/1",
+		"a retry at a second":             "list run/; move result run/z/1; refused run/z/1; via 2; list run/; refused run/z/1",
+		"a rename, retried at a second":   "put run/z/tmp; list run/; move run/z/tmp run/z/1; refused run/z/1; via 2; list run/; refused run/z/1",
+		"a read at a second":              "list run/; delete run/a/1; move result run/z/2; via 2; read run/z/2; via 3; delete run/z/2",
+		"a refusal read at a second":      "list run/; move result run/z/1; refused run/z/1; via 2; read run/z/1; via 1; delete run/z/1",
+		"a queue at a second":             "move rerun/a/1 run/a/2; list run/; delete run/a/2; move result run/a/3; via 2; list run/; delete run/a/3",
+		"a later page at a second":        "move rerun/z/1 run/z/1; page run/z/; delete run/z/1; move result run/z/2; via 2; page run/z/ run/z/1; refused run/z/2",
+		"copies at a second":              "list run/; via 2; copy run/a/1 aside/1; move result run/a/2; via 3; list run/; refused run/a/2",
+		"a move before a second":          "move result run/z/2; list run/a/; delete run/a/1; via 2; list run/z/; delete run/z/2",
 		"a look long before":              "dir run/; move result run/z/2; dir run/z/; delete run/z/2",
-	} {
+	})
+}
+
+// No endpoint sees enough of the reads to tell that the run is being moved.
+func TestAMoveByDownloadsThroughSeveralEndpointsLeavesWhatCameBehindThem(t *testing.T) {
+	known.Bug(t)
+	tell(t, map[string]string{
+		"downloads in turn": "list run/; via 2; read run/a/1; via 3; read run/z/1; move result run/z/2; via 1; list run/; refused run/z/2",
+	})
+}
+
+// tell plays each story of one program's requests and of other clients' moves, in a directory of its own.
+func tell(t *testing.T, stories map[string]string) {
+	r := newRig(t)
+	var reserved ports.Set
+	t.Cleanup(reserved.Release)
+	config := Config{Listen: must(reserved.Any()), Keys: OneKey{"id", "secret", r.tree}, ListingsDir: t.TempDir()}
+	url, stop := serveUntilStopped(t, config)
+	second, _ := serveUntilStopped(t, Config{Listen: "127.0.0.1:0", Keys: config.Keys})
+	third, _ := serveUntilStopped(t, Config{Listen: "127.0.0.1:0", Keys: config.Keys})
+	endpoints := map[string]string{"1": url, "2": second, "3": third}
+	for name, story := range stories {
 		program := func(o *s3.Options) { o.AppID = name } // Each story is of a program of its own.
-		r.Client = s3.New(r.Options(), program)
+		r.Client = s3.New(dial(url, "id", "secret").Options(), program)
 		top, tx := name+"/", r.tree.Begin()
 		for _, key := range strings.Fields("run/a/1 run/z/1 rerun/a/1 rerun/z/1 result") {
 			tx.Put("/runs/"+top+key, nil, client.PutOptions{Parents: true})
@@ -77,6 +106,10 @@ func TestADeleteTakesNoArrivalThatItDoesNotKnowOf(t *testing.T) {
 			switch words[0] {
 			case "restart": // A new process has new connections.
 				r.Client = s3.New(dial(url, "id", "secret").Options(), program)
+			case "via":
+				r.Client = s3.New(dial(endpoints[words[1]], "id", "secret").Options(), program)
+			case "copy":
+				must(r.CopyObject(r.ctx(), &s3.CopyObjectInput{Bucket: bucket, Key: new(top + words[2]), CopySource: new(*bucket + "/" + key)}))
 			case "reboot":
 				stop()
 				_, stop = serveUntilStopped(t, config)

@@ -18,7 +18,6 @@ const (
 	fieldSourceMode = "source-mode"
 	fieldSourceUID  = "source-uid"
 	fieldSourceGID  = "source-gid"
-	fieldChosenGID  = "chosen-gid"
 )
 
 // partLabel begins the label of a part that is copied from an object.
@@ -27,28 +26,7 @@ func partLabel(source excerpt) label {
 	l[fieldSourceMode] = strconv.Itoa(int(source.object.Mode & 0o777))
 	l[fieldSourceUID] = string(source.object.Attrs[api.UIDAttr])
 	l[fieldSourceGID] = groupOf(source.object.Entry)
-	l[fieldChosenGID] = source.chosenGroup()
 	return l
-}
-
-// chosenGroup returns the group of a file, if that keeps the group of its setgid directory from reading it.
-func (s sight) chosenGroup() string {
-	if len(s.trail) < 2 {
-		return ""
-	}
-	file, dir := s.last().Entry, s.trail[len(s.trail)-2].Entry
-	if dir.GetMode()&setgid == 0 || groupOf(dir) == groupOf(file) || file.GetMode()&0o044 != 0o040 {
-		return ""
-	}
-	return groupOf(file)
-}
-
-// keepGroup has a new copy at the place keep its source's chosenGroup. A move through S3 is a copy,
-// which the setgid directory would otherwise give to the very group that it was kept from.
-func (s sight) keepGroup(m client.Metadata, chosen string) {
-	if chosen != "" && s.last().Entry == nil {
-		m.Attrs[api.GIDAttr] = []byte(chosen)
-	}
 }
 
 // sourceOf returns the owner, group and mode of what some parts were copied from. They are unset if none was copied.

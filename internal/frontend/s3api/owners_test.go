@@ -113,7 +113,7 @@ func TestADirectoryThatACopyImpliesIsAsPrivateAsItsSource(t *testing.T) {
 		{"own", "deep", "/sub/f", "700 1:2"},
 		{"own/sub", "published", "/f", "755 :"},
 		{"lab/patients", "lab/done", "/f", "2750 1:9"},
-		{"lab/run", "other/run", "/f", "2770 1:4"},
+		{"lab/run", "other/run", "/f", "2770 1:8"},
 		{"own", "folder", "/", "700 1:2"},
 	} {
 		must(r.put(c.from+c.below, ""))
@@ -126,7 +126,7 @@ func TestADirectoryThatACopyImpliesIsAsPrivateAsItsSource(t *testing.T) {
 	}
 }
 
-func TestACopyKeepsAGroupThatWasChosenForItsSource(t *testing.T) {
+func TestACopyKeepsAGroupThatDecidesWhoMayRead(t *testing.T) {
 	r := newRig(t)
 	r.mkdirOwned("lab", owned(0o2770, "1", "8"))
 	r.mkdirOwned("other", owned(0o2770, "3", "4"))
@@ -137,9 +137,9 @@ func TestACopyKeepsAGroupThatWasChosenForItsSource(t *testing.T) {
 	}{
 		{"lab/patients", "lab/done/patients", owned(0o640, "1", "9"), "640 1:9"},
 		{"lab/patients", "other/patients", owned(0o640, "1", "9"), "640 1:9"},
-		{"lab/result", "other/result", owned(0o660, "1", "8"), "660 1:4"},
+		{"lab/result", "other/result", owned(0o660, "1", "8"), "660 1:8"},
 		{"lab/public", "other/public", owned(0o664, "1", "9"), "664 1:4"},
-		{"home/result", "lab/shared", owned(0o640, "1", "2"), "640 1:8"},
+		{"home/result", "lab/shared", owned(0o640, "1", "2"), "640 1:2"},
 	} {
 		must(r.put(c.from, "secret"))
 		must(r.tree.Update(r.ctx(), "/runs/"+c.from, c.source))

@@ -72,6 +72,7 @@ func (t *Tokens) Client(ctx context.Context, id string) (*client.Client, func(),
 	h.dial.Lock()
 	if h.client == nil {
 		config := t.config
+		config.Servers = t.own.Internal().Conn.ServersToDial() // The members may have been replaced since the start.
 		config.Token = id + ":" + secret
 		h.client, err = client.Dial(ctx, config)
 	}

@@ -3,12 +3,14 @@ package s3api
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
+	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/client/admin"
 	"github.com/coppicefs/coppice/internal/server/servertest"
@@ -143,5 +145,27 @@ func TestAnEndpointServesTheNewTokenInItsFile(t *testing.T) {
 	r.Client = dial(start(t, keys), id, secret)
 	if _, err := r.put("f", "x"); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestAnIdleEndpointServesANewCallerThroughAServerThatHasComeSince(t *testing.T) {
+	g := newGuarded(t)
+	must(g.put("file", "results"))
+	config := g.tokens.config
+	idle := must(client.Dial(g.ctx(), config))
+	tokens := NewTokens(config, idle)
+	t.Cleanup(func() { tokens.Close(); _ = idle.Close() })
+	added := g.cluster.AddFollower()
+	address := g.cluster.Addresses[added]
+	g.cluster.Await(added, func(*api.ServerStatus) bool { return slices.Contains(idle.Internal().Conn.Servers(), address) })
+
+	id, _, _ := strings.Cut(config.Token, ":")
+	c, release, err := tokens.Client(g.ctx(), id)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer release()
+	if dialled := c.Internal().Conn.Options().Servers; !slices.Contains(dialled, address) {
+		t.Errorf("it has dialled only %v", dialled)
 	}
 }

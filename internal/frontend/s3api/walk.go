@@ -114,7 +114,7 @@ func (w *walker) passed(start string) bool {
 func (w *walker) visit(ctx context.Context, parent spot, info client.Info, key string) error {
 	at := spot{api.Join(parent.path, info.Name), key, max(parent.attached, info.Attached)}
 	switch common, rolled := w.rollUp(key); {
-	case !strings.HasPrefix(key, w.prefix) || strings.HasPrefix(info.Name, uploadPrefix):
+	case !strings.HasPrefix(key, w.prefix) || strings.HasPrefix(info.Name, uploadPrefix) || api.InStage(info.Name):
 		return nil
 	case !info.IsDir():
 		return w.offer(at, info)

@@ -37,6 +37,7 @@ type fact struct {
 	Learnt  time.Duration
 	By      []Caller // These processes have learnt it, or started one that did. They are left out if none of the job's was removing.
 	Refused bool     // The job knows only by having been refused the entry.
+	Made    bool     // It is a directory that the job has made in that version.
 }
 
 type job struct{ Removers []remover }
@@ -61,30 +62,44 @@ func (j Job) everySession() Job { return Job{User: j.User} }
 // Read notes that a caller has opened or read an entry. The steps lead from that upwards.
 func (m *Memory) Read(who Caller, steps []Step) {
 	if moved := lastMove(steps); moved != 0 {
-		m.learn(who, steps[0].ID, moved)
+		m.learn(who, steps[0].ID, fact{Version: moved})
 	}
 }
 
 // Moved notes that a caller has moved the entry with an id in a version.
 func (m *Memory) Moved(who Caller, id string, version uint64) {
-	m.learn(who, id, version)
+	m.learn(who, id, fact{Version: version})
 	m.lock()
 	defer m.mu.Unlock()
 	m.facts.put(entryKey{who.everySession(), id}, fact{Version: version}, 0, m.Now)
 }
 
-func (m *Memory) learn(who Caller, id string, version uint64) {
+// Made notes that a caller has made the directory with an id in a version. That matters only to a sweep that is under way.
+func (m *Memory) Made(who Caller, id string, version uint64) {
+	m.lock()
+	removing := m.isRemoving(who.Job)
+	m.mu.Unlock()
+	if removing {
+		m.learn(who, id, fact{Version: version, Made: true})
+	}
+}
+
+func (s *state) isRemoving(who Job) bool {
+	return slices.ContainsFunc(s.jobOf(who).Removers, func(r remover) bool { return !s.pausedSince(r.Last) })
+}
+
+func (m *Memory) learn(who Caller, id string, learnt fact) {
 	key := entryKey{who.Job, id}
 	m.lock()
 	defer m.mu.Unlock()
-	learnt := fact{Version: version, Learnt: m.Now}
-	if f := m.facts.get(key, m.Now); f != nil && f.Version >= version && !f.Refused {
+	learnt.Learnt = m.Now
+	if f := m.facts.get(key, m.Now); f != nil && f.Version >= learnt.Version && !f.Refused {
 		if f.By == nil || slices.Contains(f.By, who) {
 			return
 		}
 		learnt = *f
 	}
-	if slices.ContainsFunc(m.jobOf(who.Job).Removers, func(r remover) bool { return !m.pausedSince(r.Last) }) {
+	if m.isRemoving(who.Job) {
 		m.mu.Unlock()
 		learnt.By = append(slices.Collect(m.lineage(who)), learnt.By[:min(len(learnt.By), maxKnowers)]...)
 		m.lock()
@@ -196,15 +211,25 @@ func (s *state) knowledgeOf(who Job, own *remover, steps []Step, listed int) (k 
 			continue
 		}
 		k.anyhow = max(k.anyhow, f.Version)
-		hasRaced := func(process Caller) bool {
-			r := s.jobOf(who).find(process)
-			return r != nil && r.First < f.Learnt && !slices.Contains(f.By, process)
-		}
-		if f.Refused || !slices.ContainsFunc(own.Line, hasRaced) {
+		if f.Refused || !s.hasRaced(who, own, f) {
 			k.safely = max(k.safely, f.Version)
 		}
 	}
 	return k
+}
+
+// hasRaced reports whether a remover, or a process that has started it, was at work when others of its job learnt a fact.
+func (s *state) hasRaced(who Job, own *remover, f *fact) bool {
+	return slices.ContainsFunc(own.Line, func(process Caller) bool {
+		r := s.jobOf(who).find(process)
+		return r != nil && r.First < f.Learnt && !slices.Contains(f.By, process)
+	})
+}
+
+// hasMade reports whether a step is a directory that a remover's job has made there, in no race with it.
+func (s *state) hasMade(who Job, own *remover, step Step) bool {
+	f := s.facts.get(entryKey{who, step.ID}, s.Now)
+	return f != nil && f.Made && f.Version == step.Attached && !s.hasRaced(who, own, f)
 }
 
 // lastMove returns the last version in which a move put one of some steps where it is, or 0.

@@ -53,14 +53,24 @@ func (t *table[K, V]) put(key K, value V, text int, now time.Duration) *V {
 		t.rows, t.ofJob = map[K]*row[K, V]{}, map[Job]int{}
 	}
 	t.drop(key)
-	for t.bytes > maxTableBytes {
-		t.drop(t.victim(now).Key)
-	}
+	t.makeRoom(now, func(*V) bool { return false })
 	added := &row[K, V]{key, value, now, rowBytes + text}
 	t.rows[key] = added
 	t.bytes += added.Bytes
 	t.ofJob[key.owner()] += added.Bytes
 	return &added.Value
+}
+
+// makeRoom is for a caller of put that prefers to keep some values, and must know which rows have gone.
+func (t *table[K, V]) makeRoom(now time.Duration, needed func(*V) bool) (gone []*row[K, V]) {
+	for t.bytes > maxTableBytes {
+		victim := t.victim(now, needed)
+		t.drop(victim.Key)
+		if now-victim.Used <= Life {
+			gone = append(gone, victim)
+		}
+	}
+	return gone
 }
 
 func (t *table[K, V]) drop(key K) {
@@ -76,15 +86,21 @@ func (t *table[K, V]) drop(key K) {
 	}
 }
 
-// victim returns one of some rows at random: one that has lapsed, or else the oldest of the job that has the most.
-// So a walk of the whole tree does not take the guard from another job's delete.
-func (t *table[K, V]) victim(now time.Duration) (worst *row[K, V]) {
+// victim returns one of some rows at random: one that has lapsed, or else one of the job that has the most.
+// Of those it is the oldest that is not needed. So a walk of the whole tree does not cost another job its listings.
+func (t *table[K, V]) victim(now time.Duration, needed func(*V) bool) (worst *row[K, V]) {
+	worth := func(r *row[K, V]) time.Duration {
+		if needed(&r.Value) {
+			return r.Used + Life
+		}
+		return r.Used
+	}
 	left := sampled
 	for _, r := range t.rows {
 		if now-r.Used > Life {
 			return r
 		}
-		if worst == nil || cmp.Or(t.ofJob[r.Key.owner()]-t.ofJob[worst.Key.owner()], cmp.Compare(worst.Used, r.Used)) > 0 {
+		if worst == nil || cmp.Or(t.ofJob[r.Key.owner()]-t.ofJob[worst.Key.owner()], cmp.Compare(worth(worst), worth(r))) > 0 {
 			worst = r
 		}
 		left--

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/coppicefs/coppice/internal/base/localmode"
+	"github.com/coppicefs/coppice/internal/lab/known"
 )
 
 // oneReader is the ACL that "setfacl -m u:7:r" gives a file of mode 600.
@@ -78,9 +79,9 @@ func TestAUsersTaskTellsCopiesAndEditsFromMoves(t *testing.T) {
 		"an unchanged copy":         {"cp -a d/f g; rm -r d", "/run/g=640:1000:8"},
 		"a copy of what is moved":   {"cp -a d/f g; mv d e; echo more >>e/f", "/run/g=640:1000:8 /run/e/f=640:7:8"},
 		"moved twice":               {"mv d e; mv e/f g", "/run/g=640:7:8"},
-		"moved and edited":          {"mv d e; sed -i s/s/S/ e/f", "/run/e/f=600:1000:1000"},
+		"moved and edited":          {"mv d e; sed -i s/s/S/ e/f", "/run/e/f=640:1000:8"},
 		"edited and moved":          {"sed -i s/s/S/ d/f; mv d/f g", "/run/g=600:1000:1000"},
-		"edited and carried":        {"sed -i s/s/S/ d/f; mv d e", "/run/e/f=600:1000:1000"},
+		"edited and carried":        {"sed -i s/s/S/ d/f; mv d e", "/run/e/f=640:1000:8"},
 		"new beside an edit":        {"sed -i s/s/S/ d/f; umask 027; echo 1 >g", "/run/g=600:1000:1000"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -98,15 +99,16 @@ func TestTheGroupOfANewEntry(t *testing.T) {
 	t.Parallel()
 	const script = `set -e; umask 027; echo 1 >new; mkdir dir; cp -p d/f edited; sed -i s/s/S/ edited; cp -a d/f copied
 		echo 1 >shared/new; cp -a d/f shared/copied; cp -a d/f over; umask 002; echo 1 >open; `
-	const shared = " /run/shared/new=640:1000:6 /run/shared/copied=600:1000:6 /run/over=600:7:6"
+	const over = " /run/over=600:7:6"
+	const shared = " /run/shared/new=640:1000:6 /run/shared/copied=600:1000:6" + over
 	for name, c := range map[string]struct {
 		group *uint32
 		code  int
 		want  string
 	}{
 		"none is named":   {nil, 0, "/run/new=600 /run/dir=700 /run/edited=600 /run/copied=600 /run/open=644" + shared},
-		"its source's":    {new(uint32(8)), 0, "/run/new=640:1000:8 /run/dir=750:1000:8 /run/copied=640:1000:8 /run/open=664" + shared},
-		"another":         {new(uint32(9)), 0, "/run/new=640:1000:9 /run/copied=600:1000:9" + shared},
+		"its source's":    {new(uint32(8)), 0, "/run/new=640:1000:8 /run/dir=750:1000:8 /run/copied=640:1000:8 /run/open=664 /run/shared/copied=640:1000:8" + over},
+		"another":         {new(uint32(9)), 0, "/run/new=640:1000:9 /run/copied=600:1000:9 /run/shared/new=640:1000:9" + over},
 		"none, and later": {nil, 42, "/run/new=600 /run/edited=600 /run/shared/new=640"},
 		"one, and later":  {new(uint32(8)), 42, "/run/new=640:0:8"}, // Outside its namespace the user has another id.
 	} {
@@ -148,6 +150,73 @@ func TestAUsersCopyBringsNoRightsForAnotherGroup(t *testing.T) {
 				: >over; chmod 600 over; chown -R 7:8 lab; chown 7:6 over plain`, job{}).exits(0)
 			r.start("set -e; umask 027; "+c.script, job{Unprivileged: true, Command: Command{Group: c.group}}).exits(0)
 			r.allows(c.want)
+		})
+	}
+}
+
+// startProject makes /run a setgid directory of group 6, in which secret, other and the directory clinic are of narrower groups.
+func (r *rig) startProject() {
+	r.start(`set -e; chown 0:6 .; chmod 2770 .; umask 007; mkdir clinic; for f in secret other notes clinic/f; do echo a >$f; done
+		chmod 644 clinic/f; chgrp -R 8 secret clinic; chgrp 9 other; touch -d @1.5 secret; touch -d @2.5 clinic`, job{}).exits(0)
+}
+
+func TestAUsersTaskOpensNoFileToASetgidDirectorysGroup(t *testing.T) {
+	t.Parallel()
+	for script, want := range map[string]string{
+		"sed -i s/a/b/ secret":                       "/run/secret=660:1000:8",
+		"sed -i s/a/b/ secret notes":                 "/run/secret=660:1000:8",
+		"sed -i s/a/b/ notes":                        "/run/notes=660:1000:6",
+		"sed -i s/a/b/ secret other":                 "/run/secret=600 /run/other=600",
+		"sed -i s/a/b/ secret; chmod 640 secret":     "/run/secret=600",
+		"sed -i s/a/b/ secret; mv secret moved":      "/run/moved=600",
+		"mv secret moved; sed -i s/a/b/ moved":       "/run/moved=600",
+		"gzip secret":                                "/run/secret.gz=600",
+		"cp -p secret copy":                          "/run/copy=600",
+		"cp -p secret notes":                         "/run/notes=600:0:6",
+		"cp -p secret tmp; mv tmp notes":             "/run/notes=600",
+		"cp -p secret tmp; echo >>tmp; mv tmp other": "/run/other=600",
+		"cp -rp clinic copy":                         "/run/copy=2700",
+		"mkdir x; tar -c secret clinic | tar -xC x":  "/run/x=2770:1000:6 /run/x/secret=600 /run/x/clinic=2700",
+		"wc secret >report; ls -R >list; mkdir out":  "/run/report=660:1000:6 /run/list=660:1000:6 /run/out=2770:1000:6",
+		"cp -p notes copy; cp -p notes clinic":       "/run/copy=660:1000:6 /run/clinic/notes=660:1000:8",
+	} {
+		t.Run(script, func(t *testing.T) {
+			r := newRig(t)
+			r.startProject()
+			r.start("set -e; umask 007; "+script, job{Unprivileged: true}).exits(0)
+			r.allows(want)
+		})
+	}
+}
+
+func TestKeptWorkKnowsWhatItsTaskHasRead(t *testing.T) {
+	r := newRig(t)
+	r.startProject()
+	r.start("umask 007; cp -p secret copy; echo 1 >new; "+pause, job{Unprivileged: true}).paused().kill()
+	_, err := r.publish(r.kept(Killed), Again{})
+	r.ok(err)
+	r.allows("/run/copy=600 /run/new=660")
+}
+
+// It makes the calls of a program that reads the secret, and writes a report.
+func TestAnEditedCopyInAUsersTaskIsNotOpenedToASetgidDirectorysGroup(t *testing.T) {
+	known.Bug(t)
+	r := newRig(t)
+	r.startProject()
+	r.start("cp -p secret copy; echo more >>copy", job{Unprivileged: true}).exits(0)
+	r.allows("/run/copy=600")
+}
+
+func TestTheNamedGroupOverrulesASetgidDirectory(t *testing.T) {
+	t.Parallel()
+	for name, j := range map[string]job{"root": {}, "user": {Unprivileged: true}} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			r.startProject()
+			j.Group = new(uint32(8))
+			r.start("set -e; umask 007; mkdir out; echo 1 | tee new out/f >>notes", j).exits(0)
+			uid := map[bool]int{true: 1000}[j.Unprivileged]
+			r.allows(fmt.Sprintf("/run/new=660:%[1]d:8 /run/out=2770:%[1]d:8 /run/out/f=660:%[1]d:8 /run/notes=660:0:6", uid))
 		})
 	}
 }

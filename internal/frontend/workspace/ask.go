@@ -9,6 +9,7 @@ package workspace
 import (
 	"encoding/gob"
 	"os"
+	"slices"
 	"strconv"
 	"time"
 
@@ -80,11 +81,15 @@ func askMounts(askFor string) {
 }
 
 func ask(dir string) answer {
-	ref, err := getXattr(dir, mount.RefXattr)
-	if err != nil {
-		return answer{}
+	get := func(name string) (string, error) {
+		return sized(func(room []byte) (int, error) { return unix.Getxattr(dir, name, room) })
 	}
-	tree, _ := getXattr(dir, mount.TreeXattr)
+	ref, err := get(mount.RefXattr)
+	if err != nil { // Only these errors say that the task can reach no live mount there. A dead one may be started again.
+		noLiveMount := []error{unix.ENODATA, unix.ENOTSUP, unix.EACCES, unix.EPERM, unix.ENOENT, unix.ENOTDIR}
+		return answer{Silent: !slices.Contains(noLiveMount, err)}
+	}
+	tree, _ := get(mount.TreeXattr)
 	return answer{Ref: []byte(ref), Tree: tree}
 }
 

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -22,29 +23,30 @@ import (
 
 // ordinaryMount is a live mount of the same tree, or one that might be.
 type ordinaryMount struct {
-	dir    string
-	path   string // It shows this entry of the task's version. If that is not known, this is empty.
-	beyond bool   // It shows what the view cannot: something that the task may not read, or that has left the tree.
+	dir  string
+	path string // It shows this entry of the task's version.
+	flaw string // Otherwise this says why the view has nothing for it.
 	// inside has copies of the mounts that are on its entries, by their directories.
 	inside map[string]*os.File
 }
 
 // ordinaryMounts returns the mounts that the view is to cover, in order of their directories.
-func (t *task) ordinaryMounts(ctx context.Context) ([]ordinaryMount, error) {
+func (t *task) ordinaryMounts(ctx context.Context, table mountTable) ([]ordinaryMount, error) {
 	answers, err := readAnswers()
 	if err != nil {
 		return nil, fmt.Errorf("asking the machine's mounts: %w", err)
 	}
 	var found []ordinaryMount
-	table := ownMounts()
 	for _, dir := range table.coppiceDirs() {
-		path, err := t.placeOf(ctx, answers[dir])
+		a, asked := answers[dir]
+		a.Silent = a.Silent || !asked
+		path, err := t.placeOf(ctx, a)
 		switch {
 		case errors.Is(err, errUnknownPlace):
 			t.Logger.Warn("a mount does not say what it shows, so the task cannot use it", "dir", dir)
-			found = append(found, ordinaryMount{dir: dir})
+			found = append(found, ordinaryMount{dir: dir, flaw: "which did not say what it shows"})
 		case errors.Is(err, api.Code_DENIED) || errors.Is(err, api.Code_STALE):
-			found = append(found, ordinaryMount{dir: dir, beyond: true})
+			found = append(found, ordinaryMount{dir: dir, flaw: "whose top the task's token may not read, or has been removed"})
 		case err != nil:
 			return nil, err
 		case path != "":
@@ -108,13 +110,23 @@ func (t *task) placeOf(ctx context.Context, a answer) (string, error) {
 	return "", errUnknownPlace
 }
 
-// cover shows the view in the place of the ordinary mounts. Those for which it has nothing are made read-only, or are
-// sealed, since a command that wrote there would go around its commit.
-func (v *view) cover(mounts []ordinaryMount, path, here string) error {
-	for _, m := range mounts {
-		if m.beyond && makeReadOnly(m.dir) == nil {
+// sealOff seals the ordinary mounts for which the view has nothing. A command would read the live tree there,
+// and write around its commit.
+func (v *view) sealOff(mounts []ordinaryMount) error {
+	for _, m := range slices.Backward(mounts) { // The way to one may lead through another.
+		if m.path != "" {
 			continue
 		}
+		if err := v.seals.add(m.dir, m.flaw); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// cover shows the view in the place of the ordinary mounts.
+func (v *view) cover(mounts []ordinaryMount, path, here string) error {
+	for _, m := range mounts {
 		table := ownMounts()
 		for _, old := range table {
 			if old.dir == m.dir && old.coppice {
@@ -122,9 +134,6 @@ func (v *view) cover(mounts []ordinaryMount, path, here string) error {
 			}
 		}
 		if m.path == "" {
-			if err := seal(m.dir); err != nil {
-				return fmt.Errorf("keeping the task out of %s: %w", m.dir, err)
-			}
 			continue
 		}
 		err := unix.Mount(filepath.Join(v.tree, m.path), m.dir, "", unix.MS_BIND|unix.MS_REC, "")
@@ -150,38 +159,16 @@ func (v *view) cover(mounts []ordinaryMount, path, here string) error {
 func (v *view) addPlace(m ordinaryMount, path, here string) {
 	switch {
 	case api.Within(path, m.path):
-		place := filepath.Join(m.dir, strings.TrimPrefix(path, m.path))
-		v.places[place] = "/"
+		local := filepath.Join(m.dir, strings.TrimPrefix(path, m.path))
+		v.places[window{local, "/"}] = true
 		if v.start == v.overlay || api.Within(here, m.dir) {
-			v.start = place
+			v.start = local
 		}
 	case api.Within(m.path, path):
-		v.places[m.dir] = filepath.Join("/", m.path[len(path):])
+		v.places[window{m.dir, filepath.Join("/", m.path[len(path):])}] = true
 	}
 }
 
 func makeReadOnly(dir string) error {
 	return unix.Mount("", dir, "", mountFlags|unix.MS_BIND|unix.MS_REMOUNT|unix.MS_RDONLY, "")
-}
-
-// seal covers a directory or a file with a mount that gives ENOTCONN to every call, unless it is out of reach already.
-func seal(path string) error {
-	err := sealAs(path, unix.S_IFDIR)
-	if errors.Is(err, unix.ENOTDIR) {
-		err = sealAs(path, unix.S_IFREG)
-	}
-	if errors.Is(err, unix.ENOENT) || errors.Is(err, unix.ENOTCONN) {
-		return nil
-	}
-	return err
-}
-
-func sealAs(path string, kind uint32) error {
-	device, err := unix.Open("/dev/fuse", unix.O_RDWR|unix.O_CLOEXEC, 0)
-	if err != nil {
-		return err
-	}
-	defer unix.Close(device)
-	options := fmt.Sprintf("fd=%d,rootmode=%o,user_id=%d,group_id=%d", device, kind, os.Geteuid(), os.Getegid())
-	return unix.Mount(viewSource, path, "fuse", mountFlags, options)
 }

@@ -48,8 +48,7 @@ func (w *work) watchRoom() {
 }
 
 func (w *work) noteDamage() {
-	w.Damaged = true
-	w.cutAll()
+	w.Damaged, w.Cut = true, true
 }
 
 // checkDisk fails if the spool's file system has failed to write any page since the overlay was mounted.

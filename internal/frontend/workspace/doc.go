@@ -11,6 +11,6 @@
 //     and it never lands twice.
 //   - The local work is removed only once it is published, or is empty, or its owner drops it.
 //   - What a task has changed is always worked out against the version that it saw, under force too.
-//   - A file that a killed writer or a failing disk may have spoilt is never published as whole.
+//   - All the bytes that a failed task wrote are unfinished. So is a file that a killed writer or a failing disk may have spoilt.
 //   - Nothing can write to the layer while it is read.
 package workspace

@@ -19,7 +19,7 @@ import (
 	"runtime"
 	"slices"
 	"strconv"
-	"sync/atomic"
+	"strings"
 	"syscall"
 	"time"
 	"unsafe"
@@ -30,6 +30,13 @@ import (
 // echoTime is how long after the command's end a signal may be one that the command has had already.
 // What is sent to a whole job comes to the supervisor twice.
 const echoTime = time.Second
+
+// A daemon that is at work in the task's directory, as git's maintenance is after a commit, is between two files at
+// times. It is waited for until it has rested for restTime, but no longer than maxChores after the command's end.
+const (
+	restTime  = 50 * time.Millisecond
+	maxChores = 30 * time.Second
+)
 
 var (
 	// stopSignals end the wait for orphans. The other signals that are caught may be mere notices.
@@ -48,14 +55,12 @@ var (
 type family struct {
 	signals <-chan os.Signal
 	census  census
-	child   atomic.Int64 // This is its pid, once that is known.
+	child   int // This is its pid, once that is known.
 
-	// disturbed is set once a signal has come, the child has ended or an orphan has been killed.
-	// A file may then be closed by its writer's death.
-	disturbed atomic.Bool
-	received  map[os.Signal]bool
-	status    syscall.WaitStatus // This is the child's.
-	endedAt   time.Time
+	received map[os.Signal]bool
+	status   syscall.WaitStatus // This is the child's.
+	busyAt   time.Time          // A daemon was last found at work in the task's directory then.
+	endedAt  time.Time
 
 	failures map[syscall.WaitStatus]string // Orphans have failed so. Each status has the name of one of them.
 	writers  writers
@@ -66,7 +71,7 @@ type family struct {
 func newFamily(signals <-chan os.Signal) *family {
 	return &family{
 		signals: signals, received: map[os.Signal]bool{}, failures: map[syscall.WaitStatus]string{},
-		writers: writers{orphaned: map[identity]bool{}, awaited: map[identity]bool{}},
+		writers: writers{cut: map[identity]bool{}},
 	}
 }
 
@@ -80,17 +85,15 @@ func (f *family) run(args []string, role string, attributes *syscall.SysProcAttr
 	if err != nil {
 		return err
 	}
-	f.child.Store(int64(child.Pid))
+	f.child = child.Pid
 	ended := make(chan error, 1)
 	go func() { ended <- f.reapUntilChild() }()
 	for {
 		select {
 		case err := <-ended:
-			f.disturbed.Store(true)
 			f.endedAt = time.Now()
 			return err
 		case s := <-f.signals:
-			f.disturbed.Store(true)
 			f.received[s] = true
 			if !fromKeyboard(s) {
 				_ = child.Signal(s) // It may just have ended.
@@ -99,18 +102,13 @@ func (f *family) run(args []string, role string, attributes *syscall.SysProcAttr
 	}
 }
 
-// isCalm reports whether the child is alive, and no signal has come. It asks Linux, since the reaper may be late.
-func (f *family) isCalm() bool {
-	return !f.disturbed.Load() && !process{pid: int(f.child.Load())}.isDying()
-}
-
 func (f *family) reapUntilChild() error {
 	for {
 		pid, status, err := f.reap(0)
 		if err != nil && !errors.Is(err, unix.EINTR) {
 			return os.NewSyscallError("wait", err)
 		}
-		if pid == int(f.child.Load()) {
+		if pid == f.child {
 			f.status = status
 			return exitOf(status)
 		}
@@ -126,7 +124,7 @@ func (f *family) reap(options int) (pid int, status syscall.WaitStatus, err erro
 	if err != nil || pid == 0 {
 		return 0, 0, err
 	}
-	if pid != int(f.child.Load()) || options&unix.WNOHANG != 0 {
+	if pid != f.child || options&unix.WNOHANG != 0 {
 		f.judge(pid, status)
 	}
 	_, _ = syscall.Wait4(pid, nil, syscall.WNOHANG, nil) // It has just been found to be ready for that.
@@ -164,7 +162,6 @@ func (f *family) judge(pid int, status syscall.WaitStatus) {
 		return
 	}
 	if isKilled(status) {
-		f.disturbed.Store(true)
 		f.writers.orphanKilled(pid)
 	}
 	zombie, _ := readProcess(strconv.Itoa(pid))
@@ -202,6 +199,13 @@ func (f *family) isWorking(v *view) bool {
 		return true
 	}
 	members, self := f.census.descendants()
+	places := v.placesFor(members)
+	if slices.ContainsFunc(members, func(p process) bool { return p.busy && places.contain(p.link("cwd")) }) {
+		f.busyAt = time.Now()
+	}
+	if time.Since(f.busyAt) < restTime && time.Since(f.endedAt) < maxChores {
+		return true
+	}
 	return slices.ContainsFunc(members, func(p process) bool {
 		hasLeader := slices.ContainsFunc(members, func(leader process) bool { return leader.pid == p.session })
 		switch {
@@ -209,12 +213,14 @@ func (f *family) isWorking(v *view) bool {
 			return true
 		case p.exiting: // A daemon's files are closed before wait can tell how it has ended.
 			return p.parent == self.pid && p.status != 0
-		case !hasLeader && v.contains(p.link("cwd")) && hasStream(p):
+		case !hasLeader && places.contain(p.link("cwd")) && hasStream(p):
 			// It is left over from the likes of "su -c". A daemon that forks twice lets go of those.
 			return true
 		}
 		mapped, _ := p.mappedForWriting() // A remount does not notice these.
-		return slices.ContainsFunc(mapped, v.contains)
+		return slices.ContainsFunc(mapped, func(local string) bool {
+			return places.contain(local) && !strings.HasSuffix(local, deletedMark)
+		})
 	})
 }
 
@@ -302,19 +308,6 @@ func (f *family) orphansFailure() error {
 type stoppedError struct{ error }
 
 func (stoppedError) Is(target error) bool { return target == ErrStopped }
-
-// kills reports whether a signal has ended the command or the whole job, at which the notes of closed files have
-// stopped, and whether any process was killed at a time that is not known.
-func (f *family) kills() (noted, untimed bool) {
-	noted = f.status.Signaled()
-	untimed = !noted && isKilled(f.status)
-	for status := range f.failures {
-		withJob := status.Signaled() && (f.received[status.Signal()] || status == f.status)
-		noted = noted || withJob
-		untimed = untimed || !withJob && isKilled(status)
-	}
-	return noted, untimed
-}
 
 // untilSignal returns a context that SIGINT or SIGTERM ends, unless that may be one that the command has had.
 func (f *family) untilSignal(ctx context.Context) (context.Context, context.CancelFunc) {

@@ -21,6 +21,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/coppicefs/coppice/internal/lab/known"
 )
 
 // untilJudged is a command for a background process. It returns once the supervisor has noted that the
@@ -37,8 +39,6 @@ const untilReaped = `while kill -0 $pid; do sleep 0.01; done; `
 const slowHelper = "mkfifo p; (trap '" + untilJudged + "exit 143' TERM; echo >p; while :; do sleep 0.01; done) & " +
 	"read _ <p; rm p; kill $!"
 
-// A file that is to be unfinished is written while its victim has it open, or after the command.
-// Otherwise a look may rightly have found it closed, if the command is slow.
 func TestOrphansAreWaitedForAndJudged(t *testing.T) {
 	t.Parallel()
 	const late = "(" + untilJudged + "echo 2 >late) &"
@@ -57,10 +57,10 @@ func TestOrphansAreWaitedForAndJudged(t *testing.T) {
 		"a helper that is waited for":    {"sleep 1000 >log & until [ -e log ]; do :; done; kill $!; wait $!; :", 0, "f=1 log="},
 		"a helper that exits well":       {strings.Replace(slowHelper, "exit 143", "exit 0", 1), 0, "f=1"},
 		"a worker that is stopped late":  {"(sleep 1000 & " + untilJudged + "echo 2 >>f; exec kill $!) &", 1, "f?"},
-		"failed before the command":      {"pid=$(sh -c '(" + untilOrphaned + "exit 3) >/dev/null & echo $!'); " + untilReaped, 1, "f=1"},
+		"failed before the command":      {"pid=$(sh -c '(" + untilOrphaned + "exit 3) >/dev/null & echo $!'); " + untilReaped, 1, "f?"},
 		"a shell that passes SIGPIPE on": {"(" + untilJudged + "exit 141) &", 0, "f=1"},
 		"an unheard speaker":             {"(" + untilJudged + "exec sh -c 'kill -PIPE $$') &", 0, "f=1"},
-		"failed":                         {"(" + untilJudged + "exit 3) &", 1, "f=1"},
+		"failed":                         {"(" + untilJudged + "exit 3) &", 1, "f?"},
 		"killed":                         {"(" + untilJudged + "exec sh -c 'echo 2; kill -KILL $$' >>f) &", 1, "f?"},
 		"a killed daemon": {
 			`exec 3>>f; echo 2 >&3; setsid sh -c 'until [ -e "$SPOOL/$0" ]; do sleep 0.01; done; kill -KILL $$' $PPID &`, 1, "f?",
@@ -85,6 +85,18 @@ func (p *running) pid() int {
 	return pid
 }
 
+// contained returns a command that runs a script with the task's directory at another path, as a container does.
+func contained(script string) string {
+	return "unshare -m sh -c 'mount -n --bind . /sys && cd /sys && " + script + "'"
+}
+
+// needEnds is for a test of a kill that only a pidfd can tell of. On an older kernel that is a known bug.
+func needEnds(t *testing.T) {
+	if !tellsOfEnds() {
+		known.Bug(t)
+	}
+}
+
 // Each script prints the id of a writer, which is killed while the command runs.
 func TestWhatAKilledWriterLeavesNeverPassesForWhole(t *testing.T) {
 	t.Parallel()
@@ -103,19 +115,24 @@ func TestWhatAKilledWriterLeavesNeverPassesForWhole(t *testing.T) {
 		"a job that is hung up":     {"(" + writer + " >out &); read _", unix.SIGHUP, 1, "f? out?"},
 		"a job that meets an alarm": {"(" + writer + " >out &); read _", unix.SIGALRM, 1, "f? out?"},
 		"a real-time signal":        {"(" + writer + " >out &); read _", 40, 1, "f? out?"},
-		"a recipe of make":          {writer + " >out; read _; exit 2", unix.SIGKILL, 2, "f=1 out?"},
-		"a part that is moved":      {writer + " >out; mv out moved; read _; exit 2", unix.SIGKILL, 2, "f=1 moved?"},
-		"a part that is removed":    {writer + " >out; rm out; echo 2 >g; read _; exit 2", unix.SIGKILL, 2, "f=1 g=2"},
-		"a shared output":           {"exec 3>>out; " + writer + "; read _; echo 2 >&3; exit 2", unix.SIGKILL, 2, "f=1 out?"},
-		"a helper that is awaited":  {writer + " >log; read _", unix.SIGKILL, 0, "f=1 log="},
+		"a recipe of make":          {writer + " >out; read _; exit 2", unix.SIGKILL, 2, "f? out?"},
+		"a part that is moved":      {writer + " >out; mv out moved; read _; exit 2", unix.SIGKILL, 2, "f? moved?"},
+		"a part that is removed":    {writer + " >out; rm out; echo 2 >g; read _; exit 2", unix.SIGKILL, 2, "f? g?"},
+		"a shared output":           {"exec 3>>out; " + writer + "; read _; echo 2 >&3; exit 2", unix.SIGKILL, 2, "f? out?"},
+		"a pipeline's producer":     {writer + " | cat >out; read _; exit 1", unix.SIGKILL, 1, "f? out?"},
+		"a helper that is awaited":  {writer + " >log; read _; echo 2 >g", unix.SIGTERM, 0, "f=1 g=2 log="},
+		"one whose reader has gone": {writer + " >log; read _", unix.SIGPIPE, 0, "f=1 log="},
+		"a kill that is ignored":    {writer + " >log; read _; echo 2 >g", unix.SIGKILL, 0, "f=1 g=2 log?"},
+		"and whose part is moved":   {writer + " >log; mv log moved; read _", unix.SIGKILL, 0, "f=1 moved?"},
+		"a kill in a container":     {contained(`exec sh -c "echo \$\$ >&9; exec sleep 1000" >out`) + "; read _", unix.SIGKILL, 0, "f=1 out?"},
 	} {
 		t.Run(name, func(t *testing.T) {
+			if c.code == 0 && c.signal == unix.SIGKILL {
+				needEnds(t)
+			}
 			r := newRig(t)
 			task := r.start("exec 9>&1; echo 1 >f; "+c.script, job{Command: Command{PublishFailed: true}})
 			pid := task.pid()
-			handle, err := unix.PidfdOpen(pid, 0)
-			r.ok(err)
-			defer unix.Close(handle)
 			r.await("it is an orphan, if it is to be one", func() bool {
 				p, _ := readProcess(strconv.Itoa(pid))
 				parent, found := readProcess(strconv.Itoa(p.parent))
@@ -124,9 +141,6 @@ func TestWhatAKilledWriterLeavesNeverPassesForWhole(t *testing.T) {
 			r.awaitLook()
 			r.ok(unix.Kill(pid, c.signal))
 			r.await("it is reaped", func() bool { return unix.Kill(pid, 0) != nil })
-			if c.code == 2 && unix.IoctlPidfdInfo(handle, &unix.PidfdInfo{Mask: unix.PIDFD_INFO_EXIT}) != nil {
-				r.Skip("this kernel does not tell how another's child has ended")
-			}
 			task.exits(c.code)
 			r.has("/run", c.want)
 		})
@@ -151,12 +165,11 @@ func (r *rig) findsFullAfterTheCommand(dir string) {
 	r.ok(err)
 	defer lock.Close()
 	task, f := &task{work: &work{dir: dir, lock: lock}}, newFamily(nil)
-	f.disturbed.Store(true)
 	var looking sync.WaitGroup
 	defer looking.Wait()
 	ctx, cancel := context.WithCancel(r.Context())
 	defer cancel()
-	looking.Go(func() { task.noteClosedFiles(ctx, f, new(view)) })
+	looking.Go(func() { task.watch(ctx, f, new(view)) })
 	r.await("the spool is found full", task.wasFull.Load)
 }
 
@@ -164,7 +177,7 @@ func TestALookKeepsTheFilesOfAWriterThatDiesMeanwhile(t *testing.T) {
 	const gone = -1
 	ws := &newFamily(nil).writers
 	ws.byPID = map[int]*writer{gone: {files: map[identity]bool{{inode: 7}: true}, handle: noHandle}}
-	ws.look(fileClock(), []process{{pid: gone}}, process{}, new(view))
+	ws.look(fileClock(), []process{{pid: gone}}, process{}, nil)
 	if files := ws.byPID[gone].files; len(files) != 1 {
 		t.Error("it is known to have had only these open:", files)
 	}
@@ -266,7 +279,7 @@ func TestAScriptThatStopsDaemons(t *testing.T) {
 		"before its first write": {strings.Replace(late, "echo part; ", "", 1) + "kill $pid", 0, "f=1 out?"},
 		"through a wrapper":      {wrapped + "kill $pid", 0, "f=1 log?"},
 		"but not by a crash":     {daemon + "kill -ABRT $pid", 1, "f? log?"},
-		"nor with the whole job": {daemon + "trap : TERM; kill 0", 1, "f=1 log?"},
+		"nor with the whole job": {daemon + "trap : TERM; kill 0", 1, "f? log?"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t)
@@ -297,7 +310,7 @@ func TestAStoppedDaemonThatCannotBeLookedAtLeavesNoWholeFile(t *testing.T) {
 	const daemon = `import ctypes, time; ctypes.CDLL(None).prctl(4, 0, 0, 0, 0); f = open("out", "w"); open("p", "w").close(); time.sleep(1000)`
 	script := "mkfifo p; python3 -c '" + daemon + "' & read _ <p; rm p; " + pause + "; exec kill $!"
 	task := r.start(script, job{Unprivileged: true, Command: Command{StopsDaemons: true}}).paused()
-	time.Sleep(10 * noteEvery) // Looks have time to go wrong. No note tells of one that cannot see all.
+	r.awaitLook()
 	task.exits(0)
 	r.has("/run", "out?")
 }
@@ -323,6 +336,20 @@ func TestADaemonThatWritesNothingIsNotWaitedFor(t *testing.T) {
 	defer unix.Kill(daemon, unix.SIGKILL)
 	task.exits(0)
 	r.has("/run", "f=1")
+}
+
+func TestADaemonThatIsAtWorkLeavesNoLockBehind(t *testing.T) {
+	r := newRig(t)
+	const chore = `: >lock; : >began; i=0; while [ $i -lt 200000 ]; do i=$((i + 1)); done; exec rm lock`
+	r.start("setsid sh -c '"+chore+"' </dev/null >/dev/null 2>&1 & until [ -e began ]; do sleep 0.01; done", job{}).exits(0)
+	r.has("/run", "began=")
+}
+
+// Nothing tells that from a producer that has failed halfway.
+func TestAProducerThatTakesAClosedPipeForAnErrorDoesNotFailTheTask(t *testing.T) {
+	known.Bug(t)
+	r := newRig(t)
+	r.start(`mkfifo p; (trap '' PIPE; while echo 1; do :; done; `+untilJudged+`exit 1) >p & head -1 p >out; rm p`, job{TellOfEnd: true}).exits(0)
 }
 
 func TestASignalToTheJobPublishesNoPart(t *testing.T) {
@@ -382,12 +409,12 @@ func TestNoLookCountsAfterTheCommandsDeath(t *testing.T) {
 	r.ok(unix.Kill(orphan, unix.SIGPIPE))
 	task.paused() // So the supervisor hears of no other death.
 	r.ok(unix.Kill(command, unix.SIGKILL))
-	time.Sleep(10 * noteEvery) // Looks have time to go wrong. No note tells of one that does not.
+	r.awaitLook()
 	task.exits(128 + 9)
 	r.has("/run", "out?")
 }
 
-func TestWhatAKilledTaskHadClosedIsWhole(t *testing.T) {
+func TestAllThatAKilledTaskWroteIsUnfinished(t *testing.T) {
 	t.Parallel()
 	for name, j := range map[string]job{"root": {}, "user": {Unprivileged: true}} {
 		t.Run(name, func(t *testing.T) {
@@ -398,21 +425,19 @@ func TestWhatAKilledTaskHadClosedIsWhole(t *testing.T) {
 			task.kill()
 			_, err := r.publish(r.kept(Killed), Again{})
 			r.ok(err)
-			r.has("/run", "closed=2 edited? open?")
+			r.has("/run", "closed? edited? open?")
 		})
 	}
 }
 
-func TestWhatATerminatedJobHadClosedIsWhole(t *testing.T) {
+func TestAJobThatHandlesItsTimeLimitLeavesNoWholeFile(t *testing.T) {
 	r := newRig(t)
-	task := r.start("echo 1 >closed; sleep 1000 >open & "+pause, job{}).paused()
-	r.await("its child has started", func() bool { return unix.Access(r.kept(Running)+"/files/open", 0) == nil })
-	r.awaitLook()
+	task := r.start("trap 'exit 1' TERM; echo 1 >closed; exec 3>open; "+pause, job{}).paused()
 	task.signalJob(unix.SIGTERM)
-	task.exits(143)
+	task.exits(1)
 	_, err := r.publish(r.kept(Failed), Again{})
 	r.ok(err)
-	r.has("/run", "closed=1 open?")
+	r.has("/run", "closed? open?")
 }
 
 func TestAWriterThatIsKilledWhileTheCommandRunsFailsTheTask(t *testing.T) {
@@ -460,60 +485,139 @@ func TestAKilledWriterWhoseParentNeverWaitsFailsTheTask(t *testing.T) {
 
 // awaitLook returns once the supervisor of the running task has looked at its processes anew.
 func (r *rig) awaitLook() {
-	w, since := &work{dir: r.kept(Running)}, time.Now().UnixNano()
-	r.await("the supervisor has looked", func() bool { return w.closedFiles().Before > since })
+	record, since := filepath.Join(r.kept(Running), recordName), time.Now()
+	r.await("the supervisor has looked", func() bool {
+		info, err := os.Stat(record)
+		return err == nil && info.ModTime().After(since)
+	})
 }
 
-func TestAKillLeavesInputsWholeThatWereOnlyMoved(t *testing.T) {
-	r := newRig(t)
-	r.put("/run/a", "1")
-	r.put("/run/d/b", "2")
-	j := job{Unprivileged: true, Command: Command{PublishFailed: true}}
-	r.start("echo 3 >log; exit 141", j).exits(141) // A reader has had enough, and nobody is killed.
-	r.start("mv a moved; mv d e; echo half >out; exit 137", j).exits(137)
-	r.has("/run", "e/b=2 log=3 moved=1 out?")
-}
-
-func TestAUsersMoveOfADirectoryLosesNoWrites(t *testing.T) {
+func TestAFailedTaskLeavesInputsWholeThatWereOnlyMoved(t *testing.T) {
 	t.Parallel()
-	for script, want := range map[string]string{
-		"exec >d/log; echo 1; mv d e; echo 2":                      "e/log?",
-		"mkdir d/s; exec >d/s/log; echo 1; mv d e; echo 2":         "e/s/log?",
-		"exec >d/log; cp -a d e; echo 1; rm -r d; echo 2":          "e/log?",
-		"exec >d/log; echo 1; mv d e":                              "e/log=1",
-		"exec >d/log; echo 1; mv d e; echo 22 >e/log":              "e/log=22",
-		"exec >d/log; echo 1; rm -r d; echo 2":                     "",
-		"exec >d/t/log; echo 1; ls d >&2; mv d/t d/u; echo 2":      "d/u/log?",
-		"exec >d/log; echo 1; mv d e; mv e d; echo 2":              "d/log?",
-		"exec >d/t/log; echo 1; mv d e; echo 2; mv e/t .; rmdir e": "t/log?",
-		"exec >d/log; cp -a d e; echo 2":                           "d/log=2 e/log=",
-	} {
-		t.Run("", func(t *testing.T) {
+	for name, j := range map[string]job{"root": {}, "user": {Unprivileged: true}} {
+		t.Run(name, func(t *testing.T) {
 			r := newRig(t)
-			r.start("mkdir -p d/t", job{}).exits(0)
-			task := r.start(script, job{Unprivileged: true})
-			if !strings.HasSuffix(want, "?") {
-				task.exits(0)
-				r.has("/run", want)
-				return
+			for _, name := range []string{"a", "d/b", "shut", "edited"} {
+				r.put("/run/"+name, "1")
 			}
-			task.exits(1, "after its directory was moved")
-			work := r.kept(Failed)
-			if data, err := os.ReadFile(filepath.Join(work, "unmoved", strings.TrimSuffix(want, "?"))); string(data) != "1\n2\n" {
-				t.Errorf("the work has %q: %v", data, err)
-			}
-			_, err := r.publish(work, Again{})
-			r.ok(err)
-			r.has("/run", want)
+			j.PublishFailed = true
+			r.start("mv a moved; mv d e; chmod 600 shut; echo 2 >edited; touch -d @5 edited; echo half >out; exit 1", j).exits(1)
+			r.has("/run", "e/b=1 edited? moved=1 out? shut=1")
 		})
 	}
 }
 
-func TestAMoverIsHeededUnderAnyName(t *testing.T) {
+func TestAWriterThatEndsWithItsPIDNamespaceLeavesAPart(t *testing.T) {
+	needEnds(t)
+	r := newRig(t)
+	task := r.start(`mkfifo p; unshare -pf sh -c '(exec >out; echo >p; exec sleep 1000) & read _ <p; `+pause+`'; rm p`, job{}).paused()
+	r.awaitLook()
+	task.exits(0, "/out")
+	r.has("/run", "out?")
+}
+
+// No look falls between the open and the kill, and the script ignores that.
+func TestAWriterThatIsKilledAtOnceInATaskThatSucceedsLeavesAPart(t *testing.T) {
+	known.Bug(t)
+	r := newRig(t)
+	r.start(`for f in a b c d e f g h; do sh -c 'echo half; kill -KILL $$' >$f; done; :`, job{}).exits(0)
+	r.has("/run", "a? b? c? d? e? f? g? h?")
+}
+
+func TestAKilledWriterThatGoesFromFileToFileLeavesNoWholePart(t *testing.T) {
+	needEnds(t)
+	r := newRig(t)
+	const writer = `exec 3>a; ` + pause + `; exec 3>b; ` + pause + `; exec 3>c; kill -KILL $$`
+	task := r.start("sh -c '"+writer+"'; rm a b", job{}).paused()
+	r.awaitLook()
+	io.WriteString(task.in, "\n")
+	task.paused()
+	r.awaitLook()
+	task.exits(0)
+	r.has("/run", "c?")
+}
+
+func TestAWriterForWhichThereIsNoHandleCountsAsKilled(t *testing.T) {
+	needEnds(t)
+	ws := &newFamily(nil).writers
+	ws.handles = spareDescriptors()
+	w := &writer{files: map[identity]bool{{inode: 7}: true}, oomKills: oomKills(), handle: noHandle}
+	ws.hold(w, os.Getpid())
+	ws.release(w)
+	if len(ws.cut) != 1 {
+		t.Error("its file passes for whole")
+	}
+}
+
+func TestAPoolThatSharesItsParentsOutputLeavesThatWhole(t *testing.T) {
+	if _, err := exec.LookPath("python3"); err != nil {
+		t.Skip(err)
+	}
+	r := newRig(t)
+	const program = `import multiprocessing, os
+with open("out", "w") as out, multiprocessing.get_context("fork").Pool(2) as pool:
+    os.system("` + pause + `")
+    print(sum(pool.map(abs, [1, 2])), file=out)`
+	task := r.start("python3 -c '"+program+"'", job{}).paused()
+	r.awaitLook()
+	task.exits(0)
+	r.has("/run", "out=3")
+}
+
+// Where a script loses its log, the table has the path that the log had, and otherwise all that is published.
+func TestAnOpenFileThatLosesItsDirectoryFailsTheTask(t *testing.T) {
+	t.Parallel()
+	deep := strings.Repeat("sample-0042_lane-003_trimmed_v2.1/", 8) + "out"
+	for script, c := range map[string]struct {
+		root       bool
+		lost, want string
+	}{
+		"exec >d/log; echo 1; mv d e; echo 2":                              {lost: "d/log"},
+		"mkdir d/s; exec >d/s/log; echo 1; mv d e; echo 2":                 {lost: "d/s/log"},
+		"exec >d/log; cp -a d e; echo 1; rm -r d; echo 2":                  {lost: "d/log"},
+		"exec >d/log; echo 1; rm -r d; echo 2":                             {lost: "d/log"},
+		"exec >d/t/log; echo 1; ls d >&2; mv d/t d/u; echo 2":              {lost: "d/t/log"},
+		"exec >d/log; echo 1; mv d e; mv e d; echo 2":                      {lost: "d/log"},
+		"exec >d/t/log; echo 1; mv d e; echo 2; mv e/t .; rmdir e":         {lost: "d/t/log"},
+		"exec >d/log; echo 1; mv d e; echo 2; mkdir d; : >d/log; ls d >&2": {lost: "d/log"},
+		"exec >" + deep + "/log; echo 1; mv " + deep + " e; echo 2":        {root: true, lost: deep + "/log"},
+		"exec >d/log; mv d e; echo 2":                                      {root: true, want: "e/log=2"},
+		"exec >d/log; cp -a d e; echo 2":                                   {want: "d/log=2 e/log="},
+		"{ echo 1; ls d >&2; } >d/log; mv d e":                             {want: "e/log=1"},
+		"mkdir d/s; exec >d/s/log; ls d >&2; rm -r d/s; echo 2":            {},
+		"exec >d/log; ls d >&2; mv d/log log; rm -r d; echo 2":             {want: "log=2"},
+		`cp "$(command -v mv)" rm; exec >d/log; echo 1; ./rm d e; echo 2`:  {lost: "d/log"},
+		// This mv's writer closes its file between the copy and the removal.
+		`cp /bin/sh mv; ./mv -c 'exec 3>d/log; cp -a d e; echo 1 >&3; echo 2 >&3; exec 3>&-; rm -r d; :'`: {lost: "d/log"},
+		strings.Replace(contained("exec >d/log; echo 1; mv d e; echo 2"), "-m", "-rm", 1):                 {lost: "d/log"},
+	} {
+		t.Run("", func(t *testing.T) {
+			r := newRig(t)
+			r.start("mkdir -p d/t "+deep, job{}).exits(0)
+			task := r.start(script, job{Unprivileged: !c.root})
+			if c.lost == "" {
+				task.exits(0)
+				r.has("/run", c.want)
+				return
+			}
+			task.exits(1, "when its directory was removed")
+			if data, err := os.ReadFile(filepath.Join(r.kept(Failed), "unmoved", c.lost)); string(data) != "1\n2\n" {
+				t.Errorf("the work has %q: %v", data, err)
+			}
+		})
+	}
+}
+
+func TestAMappedFileThatLosesItsDirectoryFailsTheTask(t *testing.T) {
+	if _, err := exec.LookPath("python3"); err != nil {
+		t.Skip(err)
+	}
 	r := newRig(t)
 	r.start("mkdir d", job{}).exits(0)
-	const script = `cp "$(command -v mv)" rm; exec >d/log; echo 1; ./rm d e; echo 2`
-	r.start(script, job{Unprivileged: true}).exits(1, "after its directory was moved")
+	const program = `import mmap, os
+file = open("d/f", "w+"); file.truncate(1); pages = mmap.mmap(file.fileno(), 1); os.closerange(3, 99)
+os.system("mv d e"); pages[0] = 1; os._exit(0)`
+	r.start("python3 -c '"+program+"'", job{Unprivileged: true}).exits(1, "when its directory was removed")
 }
 
 func TestAWriteErrorInTheSpoolFailsTheTask(t *testing.T) {

@@ -18,11 +18,16 @@ import (
 	"github.com/coppicefs/coppice/internal/server"
 )
 
-// failed returns the work of a script that has run, and then failed.
-func (r *rig) failed(script string) string {
+// unpublished returns the work of a script that has succeeded, as it is kept after a conflict.
+func (r *rig) unpublished(script string) string {
 	r.Helper()
 	r.start("set -e; "+script+"; exit 42", job{}).exits(42)
-	return r.kept(Failed)
+	w := &work{dir: r.kept(Failed)}
+	var err error
+	w.record, err = readRecord(w.dir)
+	w.State, w.Cut = Ready, false
+	r.ok(errors.Join(err, w.save()))
+	return w.dir
 }
 
 func (r *rig) refuses(work string, again Again, code api.Code) {
@@ -78,7 +83,7 @@ func TestForce(t *testing.T) {
 				r.maxOps = maxOps
 				r.put("/run/d/f", "A")
 				r.put("/run/d/e/g", "G")
-				work := r.failed(bulk + c.script)
+				work := r.unpublished(bulk + c.script)
 				c.rival(r)
 				_, err := r.publish(work, Again{Force: true, Path: "/run"})
 				r.ok(err)
@@ -98,7 +103,7 @@ func TestForceAfterTheTasksVersionHasExpired(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, func(cfg *server.NodeConfig) { cfg.Commit.CheckpointEvery = 50 * time.Millisecond })
 			r.put("/run/d/f", "A")
-			work := r.failed("mv d/f a; echo 1 >d/h")
+			work := r.unpublished("mv d/f a; echo 1 >d/h")
 			if !c.baseline {
 				os.Remove(filepath.Join(work, baselineName))
 			}
@@ -168,7 +173,7 @@ func TestForceOpensNothingThatAnotherHasMadePrivate(t *testing.T) {
 
 func TestARefusedForceChangesNothing(t *testing.T) {
 	r := newRig(t)
-	work := r.failed("echo task >f; echo 1 >g")
+	work := r.unpublished("echo task >f; echo 1 >g")
 	r.put("/run/f", "rival")
 	r.put("/other/f", "rival")
 	r.committed(r.client.Begin().SetQuota("/other", client.Quota{Entries: 1}).Commit(t.Context()))
@@ -184,7 +189,7 @@ func TestARefusedForceChangesNothing(t *testing.T) {
 // The process dies between its commit and the answer, and then the directory loses its id.
 func TestWorkWhoseMarkIsForgottenIsNotPublishedTwice(t *testing.T) {
 	r := newRig(t)
-	work := r.failed("echo 1 >f")
+	work := r.unpublished("echo 1 >f")
 	var task *task
 	r.await("the work is free", func() bool {
 		task, _ = openTask(Config{Client: r.cluster.Client()}, work)
@@ -214,7 +219,7 @@ func TestWorkWhoseMarkIsForgottenIsNotPublishedTwice(t *testing.T) {
 func TestWorkThatHasLandedIsNeverToldThatItHasNot(t *testing.T) {
 	r := newRig(t)
 	r.put("/run/current", "old")
-	work := r.failed("mv current previous; echo new >current")
+	work := r.unpublished("mv current previous; echo new >current")
 	var task *task
 	r.await("the work is free", func() bool {
 		task, _ = openTask(Config{Client: r.cluster.Client()}, work)

@@ -112,7 +112,9 @@ func openTask(config Config, dir string) (*task, error) {
 		w.close()
 		return nil, api.Errorf(api.Code_INVALID, dir, "it belongs to another tree")
 	}
-	return newTask(config, w), nil
+	t := newTask(config, w)
+	t.frozen = true // No process of its command has the lock.
+	return t, nil
 }
 
 // notePlace puts in the record where the directory was last found. It reports whether that is another directory
@@ -138,7 +140,11 @@ func (t *task) savePlace() error {
 
 // keep makes the work outlast a power cut, and returns the error that says where it is.
 func (t *task) keep(cause error) error {
+	_ = syncPath(filepath.Join(t.dir, sourcesName)) // Most tasks have none.
 	t.syncLayer()
+	if t.frozen {
+		t.hideStubs()
+	}
 	t.saveBaseline()
 	_ = t.savePlace() // On a full disk the former record stays, and serves too.
 	if (t.sent || t.Untraced || t.Forgotten) && !errors.Is(cause, api.Code_UNKNOWN) {

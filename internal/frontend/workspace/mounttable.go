@@ -26,7 +26,9 @@ type mounted struct {
 	parent  int
 	device  uint64
 	dir     string
+	root    string // It shows this part of its file system.
 	source  string
+	overlay bool
 	coppice bool
 	ofTask  bool // It is part of a task's view.
 	slave   bool // The kernel repeats here the unmounts of what is mounted on the original.
@@ -41,8 +43,8 @@ func readMounts(from io.Reader) (mountTable, error) {
 	for _, m := range all {
 		table[m.ID] = mounted{
 			parent: m.Parent, device: unix.Mkdev(uint32(m.Major), uint32(m.Minor)), dir: m.Mountpoint, source: m.Source,
-			coppice: m.FSType == "fuse.coppice",
-			ofTask:  strings.HasPrefix(m.Source, viewSource), slave: strings.Contains(m.Optional, "master:"),
+			root: m.Root, coppice: m.FSType == "fuse.coppice", overlay: m.FSType == "overlay",
+			ofTask: strings.HasPrefix(m.Source, viewSource), slave: strings.Contains(m.Optional, "master:"),
 		}
 	}
 	return table, err

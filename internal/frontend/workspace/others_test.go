@@ -6,6 +6,8 @@ package workspace
 
 import (
 	"fmt"
+	"net/netip"
+	"os"
 	"testing"
 	"time"
 
@@ -15,6 +17,10 @@ import (
 	"github.com/coppicefs/coppice/client/admin"
 	tokens "github.com/coppicefs/coppice/internal/engine/access"
 	"github.com/coppicefs/coppice/internal/frontend/fusedev"
+	"github.com/coppicefs/coppice/internal/frontend/mount"
+	"github.com/coppicefs/coppice/internal/lab/known"
+	"github.com/coppicefs/coppice/internal/lab/ports"
+	"github.com/coppicefs/coppice/internal/lab/relay"
 	"github.com/coppicefs/coppice/internal/server"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
@@ -40,7 +46,8 @@ func TestAHungMountIsSealedAndHoldsNoTask(t *testing.T) {
 			r.ok(err)
 			defer unix.Unmount(dir, unix.MNT_DETACH)
 			j.AskFor = 300 * time.Millisecond
-			r.start("echo 1 >f; ! LC_ALL=C mkdir "+dir+"/d", j).exits(0, "does not say", "not connected")
+			r.start("echo 1 >f", j).exits(0, "does not say")
+			r.start("echo 2 >f; ! LC_ALL=C mkdir "+dir+"/d", j).exits(7, "not connected", "has tried to use the mount on "+dir)
 			r.has("/run", "f=1")
 		})
 	}
@@ -101,7 +108,7 @@ func TestEachPathShowsWhatItShowedOutside(t *testing.T) {
 	}
 }
 
-func TestATaskCannotWriteThroughAMountOfWhatItMayNotRead(t *testing.T) {
+func TestATaskCannotUseAMountOfWhatItMayNotRead(t *testing.T) {
 	keys := tokens.NewKeys()
 	keys.Plaintext = true
 	r := newRigAlone(t, func(cfg *server.NodeConfig) { servertest.With(keys)(0, cfg) })
@@ -112,9 +119,129 @@ func TestATaskCannotWriteThroughAMountOfWhatItMayNotRead(t *testing.T) {
 	r.ok(err)
 	for _, j := range []job{{}, {Unprivileged: true}} {
 		j.Token = credential.Bearer()
-		r.start(fmt.Sprintf("cp %[1]s/index . && ! (echo part >%[1]s/index)", dir), j).exits(0)
-		r.has("/", "reference/index=whole run/index=whole")
+		r.start(fmt.Sprintf("! cp %[1]s/index . && ! (echo part >%[1]s/index)", dir), j).exits(7, "may not read")
+		r.start("! cat ../reference/index && echo 1 >f", j).exits(0) // That denial is a true answer.
+		r.has("/", "reference/index=whole run/f=1")
 	}
+}
+
+func TestATaskWhoseTokenHasFailedAReadIsNotPublished(t *testing.T) {
+	keys := tokens.NewKeys()
+	keys.Plaintext = true
+	r := newRig(t, func(cfg *server.NodeConfig) { servertest.With(keys)(0, cfg) })
+	r.put("/run/in/a", "1")
+	grants := []*admin.Grant{{Path: "/run", Read: true, Write: true, Delete: true}}
+	credential, err := admin.Of(r.client).CreateToken(t.Context(), "brief", admin.TokenOptions{Grants: grants})
+	r.ok(err)
+	const script = pause + `; until LC_ALL=C ls "in/$n" 2>&1 | grep -q denied; do n=$((n + 1)); sleep 0.1; done`
+	task := r.start(script, job{Token: credential.Bearer()}).paused()
+	_, err = admin.Of(r.client).RevokeToken(t.Context(), "brief")
+	r.ok(err)
+	task.exits(7, "may have missed")
+}
+
+// sharedDir returns a directory whose new mounts appear in tasks, as they do under systemd.
+func (r *rig) sharedDir() string {
+	dir := r.TempDir()
+	r.ok(unix.Mount(dir, dir, "", unix.MS_BIND, ""))
+	r.Cleanup(func() { unix.Unmount(dir, unix.MNT_DETACH) })
+	r.ok(unix.Mount("", dir, "", unix.MS_SHARED, ""))
+	return dir
+}
+
+// mountOn returns the process that serves a new mount of the whole tree.
+func (r *rig) mountOn(dir string) *running {
+	p := r.start("", job{Mount: dir, Command: Command{Path: "/"}}).paused()
+	r.Cleanup(func() { unix.Unmount(dir, unix.MNT_DETACH); p.kill() })
+	return p
+}
+
+func TestNoLaterMountIsWrittenAroundTheCommit(t *testing.T) {
+	for name, c := range map[string]struct {
+		job
+		dead, contained bool
+	}{
+		"a new one":              {},
+		"in a user's task":       {job: job{Unprivileged: true}},
+		"in a container":         {contained: true},
+		"a dead one":             {dead: true},
+		"a dead one, for a user": {job: job{Unprivileged: true}, dead: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRigAlone(t)
+			r.put("/run/out", "former")
+			lab := r.sharedDir() + "/lab"
+			r.ok(os.Mkdir(lab, 0o755))
+			if c.dead {
+				r.mountOn(lab).kill()
+			}
+			script := pause + "; echo part >" + lab + "/run/out; exit 3"
+			if c.contained {
+				script = "unshare -m --propagation slave sh -c '" + script + "'"
+			}
+			task := r.start(script, c.job).paused()
+			r.mountOn(lab)
+			task.exits(3)
+			r.has("/run", "out=former")
+		})
+	}
+}
+
+func TestNoLaterMountIsWrittenWhileTheSupervisorIsStopped(t *testing.T) {
+	known.Bug(t)
+	r := newRigAlone(t)
+	r.put("/run/out", "former")
+	lab := r.sharedDir() + "/lab"
+	r.ok(os.Mkdir(lab, 0o755))
+	task := r.start("cd /; kill -STOP $PPID; "+pause+"; echo part >"+lab+"/run/out; kill -CONT $PPID; exit 3", job{}).paused()
+	r.mountOn(lab)
+	task.exits(3)
+	r.has("/run", "out=former")
+}
+
+func TestLaterMountsShowTheViewOrAnotherTree(t *testing.T) {
+	r, other := newRigAlone(t), newRigAlone(t)
+	other.put("/input", "1")
+	dir := r.sharedDir()
+	r.shell(dir, "mkdir ours theirs\n")
+	const settled = `until [ "$(grep -c "%[1]s/ours/run overlay" /proc/mounts)$(grep -c "%[1]s/theirs " /proc/mounts)" = 11 ]; do sleep 0.01; done; `
+	task := r.start(fmt.Sprintf(pause+"; "+settled+"cp %[1]s/theirs/input %[1]s/ours/run/copy", dir), job{}).paused()
+	other.mountOn(dir + "/theirs")
+	r.mountOn(dir + "/ours")
+	task.exits(0)
+	r.has("/run", "copy=1")
+}
+
+// farServer returns an address at which the server answers late.
+func (r *rig) farServer() string {
+	var reserved ports.Set
+	r.Cleanup(reserved.Release)
+	address, err := reserved.Any()
+	r.ok(err)
+	listening := make(chan error, 2)
+	far, near := netip.MustParseAddrPort(address), netip.MustParseAddrPort(r.cluster.Addresses[0])
+	go func() {
+		listening <- relay.Serve(r.Context(), far, near, 100*time.Millisecond, func() { listening <- nil })
+	}()
+	r.ok(<-listening)
+	return address
+}
+
+// The supervisor asks the servers what such a mount shows, and it is sealed until they have answered.
+func TestALaterMountOfADirectoryIsReadyOnlyOnceATaskMayUseIt(t *testing.T) {
+	r := newRigAlone(t)
+	r.put("/data/input", "1")
+	dir := r.sharedDir() + "/data"
+	r.ok(os.Mkdir(dir, 0o755))
+	task := r.start(pause+"; cp "+dir+"/input copy", job{Servers: []string{r.farServer()}}).paused()
+	began := time.Now()
+	p := r.start("", job{Mount: dir, Command: Command{Path: "/data"}}).paused()
+	r.Cleanup(func() { unix.Unmount(dir, unix.MNT_DETACH); p.kill() })
+	if time.Since(began) >= mount.TaskWait {
+		r.Skip("the machine is so busy that the mount may have given up on the task")
+	}
+	task.exits(0)
+	r.has("/run", "copy=1")
 }
 
 func TestATaskWithinATaskIsRefused(t *testing.T) {

@@ -7,12 +7,14 @@ package workspace
 //
 // Nothing tells where any other entry has come from. It may be a copy of another group's, with that one's mode and the
 // user's own group. So its group gets no more than others do, unless a setgid directory or Command.Group names one.
-// A setgid bit that the task has set names none, since cp -p and tar copy that bit too, and cannot copy the group.
+// Even then it does if it seems to be such a copy: see sources.go. A setgid bit that the task has set names none,
+// since cp -p and tar copy that bit too, and cannot copy the group.
 
 import (
 	"cmp"
 	"context"
 	"path"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -122,15 +124,33 @@ func (n *node) original() *api.Entry {
 	return e
 }
 
+// owning works out the owners and groups of one task's nodes.
+type owning struct {
+	*task
+	gone     *departures
+	read     *sources
+	narrowed []*node // These have lost some of their group's rights.
+}
+
 // restoreOwners gives the nodes of a user's task the owners and groups that they would have had on a mount.
+// In any task it gives new ones Command.Group.
 func (t *task) restoreOwners(ctx context.Context, top *node) error {
-	gone, err := t.findDepartures(ctx, top, false)
+	read := t.readSources()
+	gone, err := t.findDepartures(ctx, top, len(read.byMode) > 0)
 	if err != nil {
 		return err
 	}
+	read.noteDepartures(gone)
+	o := &owning{task: t, gone: gone, read: read}
+	if !t.Unprivileged {
+		o.overruleSetgid(top, noGroup, top.gid, nil)
+		return nil
+	}
 	top.takeOwners(top.former)
-	narrowed := t.restoreBeneath(top, noGroup, gone)
-	t.warnOf(narrowed, "the group of these new or rewritten entries gains no more than others do; --group or a setgid directory names one")
+	o.restoreBeneath(top, noGroup, nil)
+	const text = "the group of these entries gains no more than others do: none was named by --group or a setgid directory, " +
+		"or they may be copies of another group's"
+	t.warnOf(o.narrowed, text)
 	return nil
 }
 
@@ -157,43 +177,85 @@ func inheritanceOf(dir *node, above inheritance, gone *departures) inheritance {
 }
 
 // restoreBeneath also does the work of a setgid directory, whose group the kernel was not shown.
-// It returns the entries whose modes it has narrowed.
-func (t *task) restoreBeneath(dir *node, above inheritance, gone *departures) (narrowed []*node) {
-	passes := inheritanceOf(dir, above, gone)
-	isNamed := func(n *node) bool {
-		return passes == namedGroup && n.gid == dir.gid || t.Group != nil && n.access().gid == *t.Group
-	}
+// Only those who are members of all the groups within can reach the directory.
+func (o *owning) restoreBeneath(dir *node, above inheritance, within []uint32) {
+	passes := inheritanceOf(dir, above, o.gone)
+	within = admitted(within, dir.access())
 	for _, n := range dir.children {
 		mode := n.mode
-		switch existed := t.existingEntry(dir, n, gone); {
+		switch existed := o.existingEntry(dir, n, o.gone); {
 		case n.isWhiteout():
 		case existed != nil:
-			n.takeOwners(existed)
-			if !isNamed(n) {
-				n.mode = n.modeOver(cmp.Or(gone.before(n), existed))
-			}
-		case gone.has(n.original()): // It has been moved and changed, or copied before its source was removed.
+			o.restoreExisting(dir, n, existed, passes, within)
+		case o.gone.has(n.original()): // It has been moved and changed, or copied before its source was removed.
 			n.gid = n.original().NumberAttr(api.GIDAttr, noID)
 		default:
-			if passes != noGroup {
-				n.gid = dir.gid
-			} else if t.Group != nil {
-				n.gid = *t.Group
-			}
-			if !isNamed(n) {
-				n.mode = localmode.InOtherGroup(n.mode)
-			}
+			o.restoreNew(dir, n, passes, within)
 		}
 		if original := n.original(); original != nil { // As after cp -a, it is known whose bits these are.
 			n.mode = localmode.InGroup(n.mode, accessOf(original).gid, n.access().gid)
 		}
 		if n.mode != mode {
-			narrowed = append(narrowed, n)
+			o.narrowed = append(o.narrowed, n)
 		}
-		beneath := t.restoreBeneath(n, passes, gone)
-		narrowed = append(narrowed, beneath...)
+		o.restoreBeneath(n, passes, within)
 	}
-	return narrowed
+}
+
+// isNamed reports whether somebody has asked for a node's group.
+func (o *owning) isNamed(dir, n *node, passes inheritance) bool {
+	return passes == namedGroup && n.gid == dir.gid || o.Group != nil && n.access().gid == *o.Group
+}
+
+func (o *owning) restoreExisting(dir, n *node, existed *api.Entry, passes inheritance, within []uint32) {
+	n.takeOwners(existed)
+	before := o.gone.before(n)
+	if !o.isNamed(dir, n, passes) || o.read.unknown {
+		n.mode = n.modeOver(cmp.Or(before, existed))
+	}
+	copiedOver := n.rewrites() && sameEntry(existed, n.former) && n.mtime != n.former.GetMtimeNs() ||
+		before.GetKind() == api.Kind_FILE && n.mtime != before.GetMtimeNs()
+	if copiedOver && hasOthers(o.read.byTime[n.mtime], append(slices.Clone(within), n.access().gid)) {
+		n.mode = localmode.InOtherGroup(n.mode)
+	}
+}
+
+func (o *owning) restoreNew(dir, n *node, passes inheritance, within []uint32) {
+	former := o.gone.namesake(dir, n)
+	if former != nil && o.read.isEditOf(n, former, within) {
+		n.gid = former.NumberAttr(api.GIDAttr, noID)
+		return
+	}
+	if o.Group != nil {
+		n.gid = *o.Group
+	} else if passes != noGroup {
+		n.gid = dir.gid
+	}
+	known := append(slices.Clone(within), n.access().gid)
+	replacesOthers := localmode.Restricts(former.GetMode()) && !slices.Contains(known, accessOf(former).gid)
+	mayBeOthers := localmode.Restricts(n.mode) && (replacesOthers || o.read.isCopyOfOthers(n, known))
+	if mayBeOthers || !o.isNamed(dir, n, passes) {
+		n.mode = localmode.InOtherGroup(n.mode)
+	}
+}
+
+// overruleSetgid is for root's task, in which the kernel has let a setgid directory pass its group on in place of
+// Command.Group. An entry that may have got that group from the file that it copies or replaces keeps it.
+func (o *owning) overruleSetgid(dir *node, above inheritance, passed uint32, within []uint32) {
+	passes := inheritanceOf(dir, above, o.gone)
+	if !dir.isNew() {
+		passed = dir.gid
+	}
+	within = admitted(within, dir.access())
+	known := append(slices.Clone(within), *o.Group)
+	for _, n := range dir.children {
+		_, copiedUp := n.xattrs[o.overlayXattr("origin")]
+		inherited := passes == namedGroup && n.gid == passed && n.isNew() && !n.rewrites() && !copiedUp
+		if inherited && !(localmode.Restricts(n.mode) && o.read.isCopyOfOthers(n, known)) {
+			n.gid = *o.Group
+		}
+		o.overruleSetgid(n, passes, passed, within)
+	}
 }
 
 // modeOver returns the mode of a file that existed. If it has been written, as by cp -p of another group's file,

@@ -21,6 +21,7 @@ import (
 type process struct {
 	pid, parent, session int
 	name                 string
+	busy                 bool // It is running, or waits for a disk.
 	exiting              bool // It is past its last instruction, and may be a zombie.
 	status               int  // If it is exiting, wait will give this.
 }
@@ -47,7 +48,7 @@ func parseProcess(stat string) (process, bool) {
 	}
 	return process{
 		pid: number(1), name: rest[:end], parent: number(4), session: number(6),
-		exiting: number(9)&exitingFlags != 0, status: number(52),
+		exiting: number(9)&exitingFlags != 0, status: number(52), busy: fields[3] == "R" || fields[3] == "D",
 	}, true
 }
 
@@ -81,13 +82,16 @@ func unlessEnded(err error) error {
 	return err
 }
 
+// deletedMark ends the path of a file that has lost that name.
+const deletedMark = " (deleted)"
+
 // mappedForWriting returns the paths of the files that p can change through its memory.
 func (p process) mappedForWriting() (paths []string, err error) {
 	maps, err := os.ReadFile(p.file("maps"))
 	for line := range strings.Lines(string(maps)) {
 		_, rights, _ := strings.Cut(line, " ")
 		_, path, isFile := strings.Cut(strings.TrimSuffix(line, "\n"), " /")
-		if isFile && rights[1] == 'w' && rights[3] == 's' && !strings.HasSuffix(path, " (deleted)") {
+		if isFile && rights[1] == 'w' && rights[3] == 's' {
 			paths = append(paths, "/"+strings.ReplaceAll(path, `\012`, "\n"))
 		}
 	}
@@ -109,19 +113,6 @@ func (p process) openForWriting() (paths []string, err error) {
 		}
 	}
 	return paths, unlessEnded(err)
-}
-
-// openInView returns the paths in the task's directory of the files that p has open for writing.
-// It leaves out the supervisor's own streams, which may have the paths of files that the view has covered.
-func openInView(p, self process, v *view) (paths []string) {
-	descriptors, _ := p.openForWriting()
-	for _, descriptor := range descriptors {
-		local, _ := os.Readlink(descriptor)
-		if path := v.pathOf(local); path != "" && local != self.link("fd/1") && local != self.link("fd/2") {
-			paths = append(paths, path)
-		}
-	}
-	return paths
 }
 
 // oomKills returns how many processes the OOM killer has ended on this machine.

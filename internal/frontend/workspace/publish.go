@@ -53,6 +53,7 @@ func (t *task) publish(ctx context.Context) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
+	t.dropUnchanged(ctx, top)
 	return t.publishNodes(ctx, top)
 }
 
@@ -65,6 +66,9 @@ func (t *task) publishByForce(ctx context.Context) (uint64, error) {
 		top, err := t.scan(ctx)
 		if err != nil {
 			return 0, err
+		}
+		if !t.expired {
+			t.dropUnchanged(ctx, top)
 		}
 		if err := t.restate(ctx, top); err != nil {
 			return 0, err

@@ -16,6 +16,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -31,6 +32,7 @@ import (
 var (
 	firstSeed = flag.Uint64("seed", 1, "the first seed of the random tests")
 	seeds     = flag.Uint64("seeds", 6, "how many seeds the random tests try")
+	kills     = flag.Int("kills", 2, "how many pipelines each seed kills a process of")
 )
 
 // Commands set times before this one. Those that the clock gives differ from one copy to the next.
@@ -153,6 +155,15 @@ func eachSeed(t *testing.T, test func(*rig, *rand.Rand, job)) {
 	}
 }
 
+// finishAll accepts what a failed task has published.
+func (r *rig) finishAll() {
+	r.Helper()
+	for file, err := range r.client.Find(r.Context(), "/run", client.FindOptions{Unfinished: true}) {
+		r.ok(err)
+		r.committed(r.client.DeclareWhole(r.Context(), file.Name))
+	}
+}
+
 // isTidy checks that no task has left its name or its stage in the tree.
 func (r *rig) isTidy() {
 	r.Helper()
@@ -257,6 +268,7 @@ func TestForcingOverACloneEqualsALocalCopy(t *testing.T) {
 			r.move("/clone", "/run") // No entry is the one that the task saw.
 			_, err := r.publish(r.kept(Failed), Again{Force: true, Path: "/run"})
 			r.ok(err)
+			r.finishAll()
 			if wrong := differences(r.snapshot(mounted, !j.Unprivileged), r.snapshot(local, !j.Unprivileged)); wrong != "" {
 				r.Fatalf("after\n%s\n%s", script, wrong)
 			}
@@ -287,6 +299,7 @@ func TestForceWinsItsConflictsAndChangesNothingElse(t *testing.T) {
 			theirs := r.snapshot(mounted, true)
 			_, err := r.publish(work, Again{Force: true})
 			r.ok(err)
+			r.finishAll()
 
 			got, old := r.snapshot(mounted, true), map[string]bool{}
 			for _, text := range before {
@@ -371,11 +384,55 @@ func TestASignalWhileATaskPublishesLetsItLandOnce(t *testing.T) {
 					r.ok(err)
 				}
 			}
+			r.finishAll() // The signal may have come before the command's end.
 			if wrong := differences(r.snapshot(mounted, !j.Unprivileged), r.snapshot(local, !j.Unprivileged)); wrong != "" {
 				r.Fatalf("the task\n%s\nexited with %d: %s\n%s", script, code, output, wrong)
 			}
 		}
 		r.isTidy()
+	})
+}
+
+// processesOf returns a task's command, and all that it has started.
+func processesOf(command int) []int {
+	all, children := []int{command}, map[int][]int{}
+	for pid := range listProcesses() {
+		p, _ := readProcess(strconv.Itoa(pid))
+		children[p.parent] = append(children[p.parent], pid)
+	}
+	for i := 0; i < len(all); i++ {
+		all = append(all, slices.Sorted(slices.Values(children[all[i]]))...)
+	}
+	return all
+}
+
+// Nothing orders the kill. With -seeds 8 -kills 25 there are 200.
+func TestAKillInAPipelinePublishesNoPartAsWhole(t *testing.T) {
+	const lines = 200_000
+	const pipeline = `bash -eo pipefail -c 'seq 200000 | gzip -1 | gzip -d | tee copy | cat >out; sort -n out >sorted'`
+	eachSeed(t, func(r *rig, dice *rand.Rand, j job) {
+		j.PublishFailed = true
+		for range *kills {
+			container := []string{"", "unshare -rpf "}[dice.IntN(2)]
+			task := r.start("rm -f out copy sorted; echo $$; exec "+container+pipeline, j)
+			command := task.pid()
+			handle, err := unix.PidfdOpen(command, 0)
+			time.Sleep(time.Duration(dice.IntN(150)) * time.Millisecond)
+			family, choice := processesOf(command), dice.Uint32()
+			if err == nil && unix.PidfdSendSignal(handle, 0, nil, 0) == nil { // Otherwise its id may be another's.
+				unix.Kill(family[int(choice)%len(family)], unix.SIGKILL)
+			}
+			unix.Close(handle)
+			code, output := task.wait()
+			r.Log("it has exited with", code)
+			for _, name := range []string{"out", "copy", "sorted"} {
+				data, _, err := r.client.ReadFile(r.Context(), "/run/"+name)
+				excused := code != 0 && (client.Absent(err) || errors.Is(err, client.ErrUnfinished))
+				if got := strings.Count(string(data), "\n"); !excused && (err != nil || got != lines) {
+					r.Fatalf("%s has %d lines: %v; the task has exited with %d: %s", name, got, err, code, output)
+				}
+			}
+		}
 	})
 }
 

@@ -310,7 +310,10 @@ func (r *rig) start(script string, j job) *running {
 	if _, err := exec.LookPath("kill"); err != nil && strings.Contains(script, "exec kill") {
 		r.Skip("the shell's own kill will not do, since a shell may reap the victim:", err)
 	}
-	j.Servers, j.Spool, j.Args = r.cluster.Addresses, r.spool, []string{"sh", "-c", script}
+	if j.Servers == nil {
+		j.Servers = r.cluster.Addresses
+	}
+	j.Spool, j.Args = r.spool, []string{"sh", "-c", script}
 	j.Token = cmp.Or(j.Token, r.cluster.Admin)
 	if j.Path == "" {
 		j.Path = "/run"

@@ -35,7 +35,6 @@ type node struct {
 	rdev     uint64
 	size     int64
 	mtime    int64
-	ctime    int64
 	xattrs   map[string]string
 	children []*node
 
@@ -163,7 +162,7 @@ func (w *work) readNode(path, name, dirOrigin string) (*node, error) {
 	n := &node{
 		path: path, mode: localmode.WithoutACL(s.Mode, []byte(xattrs[localmode.ACLXattr])),
 		uid: s.Uid, gid: s.Gid, rdev: s.Rdev, size: s.Size,
-		mtime: api.Nanoseconds(time.Unix(s.Mtim.Unix())), ctime: s.Ctim.Nano(), xattrs: xattrs,
+		mtime: api.Nanoseconds(time.Unix(s.Mtim.Unix())), xattrs: xattrs,
 	}
 	if dirOrigin != "" {
 		n.slot = api.Join(dirOrigin, name)
@@ -187,6 +186,9 @@ func (w *work) readNode(path, name, dirOrigin string) (*node, error) {
 
 // scan reads the layer a level at a time, and looks up what each entry covers in the task's version.
 func (t *task) scan(ctx context.Context) (*node, error) {
+	if err := t.restoreStubs(); err != nil {
+		return nil, err
+	}
 	top, err := t.readNode("/", "", "/")
 	if err != nil {
 		return nil, err
@@ -214,29 +216,31 @@ func (t *task) scan(ctx context.Context) (*node, error) {
 	if !t.expired {
 		t.baseline = baselineOf(top)
 	}
-	if t.Unprivileged {
+	if t.choosesGroups() {
 		if err := t.restoreOwners(ctx, top); err != nil {
 			return nil, err
 		}
 	}
 	t.warnOfACLs(top)
 	t.warnOf(top.where((*node).isEmptyPart), "these files were empty and unfinished, and stay so unless they are removed first")
-	if t.Cut {
-		closed := t.closedFiles()
-		for n := range top.all {
-			_, copiedUp := n.xattrs[t.overlayXattr("origin")]
-			onlyCopied := (copiedUp || n.original() != nil) && n.mtime < t.Began // A copy gets its time once it is whole.
-			n.cut = !closed.has(n.path, n.ctime) && !onlyCopied
-		}
-	}
 	cut := map[string]bool{}
 	for _, path := range t.CutLogs {
 		cut[string(path)] = true
 	}
 	for n := range top.all {
-		n.cut = n.cut || cut[n.path]
+		n.cut = cut[n.path] || t.Cut && !t.isOnlyCopied(n)
 	}
 	return top, nil
+}
+
+// isOnlyCopied reports whether a file has the bytes of an input, which a move or a change of its mode has copied.
+// Such a copy gets its source's time once it is whole.
+func (w *work) isOnlyCopied(n *node) bool {
+	_, copiedUp := n.xattrs[w.overlayXattr("origin")]
+	if copiedUp && n.rewrites() && (!w.Unprivileged || sameEntry(n.original(), n.former)) {
+		return n.mtime == n.former.GetMtimeNs() && n.size == int64(n.former.GetSize())
+	}
+	return (copiedUp || n.original() != nil) && n.mtime < w.Began
 }
 
 func (t *task) readChildren(dir *node) error {

@@ -10,12 +10,12 @@ import (
 	"math/rand/v2"
 	"os"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/internal/base/retry"
+	"github.com/coppicefs/coppice/internal/frontend/mount"
 	"github.com/coppicefs/coppice/internal/sdk/conn"
 )
 
@@ -46,8 +46,9 @@ type task struct {
 	conn    *conn.Conn
 	uploads *uploader
 	held    heldFiles
-	refusal atomic.Pointer[api.Error] // The view has refused to open an unfinished file.
-	frozen  bool                      // All that the command has started has ended, or can change the layer no more.
+	sources sourceLog
+	parts   parts
+	frozen  bool // All that the command has started has ended, or can change the layer no more.
 
 	forced   bool                  // The task wins its conflicts.
 	expired  bool                  // It is forced, and its version has left the history.
@@ -74,7 +75,7 @@ type Command struct {
 	StopsDaemons bool
 	// Unfinished lets the command read unfinished files.
 	Unfinished bool
-	// Group is that of new entries outside setgid directories. Without one, a user's get no rights for their group.
+	// Group is that of new entries. Without one, a user's get no rights for their group outside setgid directories.
 	Group *uint32
 }
 
@@ -90,7 +91,7 @@ func Run(starting context.Context, config Config, command Command) (Result, erro
 	processes := newFamily(catchSignals())
 	processes.beforeJudging = config.beforeJudging
 	c := config.Client.Internal().Conn
-	if ownMounts().has(func(m mounted) bool { return m.source == pinnedSource(c.Tree()) }) {
+	if ownMounts().has(func(m mounted) bool { return m.source == mount.TaskSource(c.Tree()) }) {
 		// It would not see the changes of the outer task, and could write into that one's work by its paths.
 		return Result{}, api.Errorf(api.Code_INVALID, "", "a task cannot start within another; run its command directly")
 	}
@@ -118,6 +119,7 @@ func Run(starting context.Context, config Config, command Command) (Result, erro
 	go func() { begun <- t.begin(starting) }()
 	v, err := t.mountView(starting, root.Entry)
 	if err == nil {
+		go t.coverLateMounts(c.Context(), &v, v.found)
 		err = t.mayRead(starting)
 	}
 	if err = cmp.Or(<-begun, err, w.shareLock()); err != nil {
@@ -151,10 +153,11 @@ func (t *task) execute(ctx context.Context, processes *family, v *view, command 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	t.held.start(v)
+	t.parts.start(v)
 	processes.writers.layer = t.upper()
 	helpers.Go(func() { t.tend(ctx) })
 	helpers.Go(func() { t.uploads.follow(ctx, t.work) })
-	helpers.Go(func() { t.noteClosedFiles(ctx, processes, v) })
+	helpers.Go(func() { t.watch(ctx, processes, v) })
 
 	failure = processes.runCommand(v, command)
 	if t.afterCommand != nil {
@@ -171,38 +174,33 @@ func (t *task) execute(ctx context.Context, processes *family, v *view, command 
 	if !hopeless {
 		failure = errors.Join(failure, cmp.Or(err, processes.orphansFailure()))
 	}
-	t.noteKills(processes, failure != nil)
-	t.Cut = t.Cut || err != nil
 	failure = errors.Join(failure, t.checkMoves())
 	t.frozen = err == nil
 	t.noteIfFull()
 	if t.wasFull.Load() {
 		failure = errors.Join(failure, errFull)
-		t.cutAll()
 	}
-	if failure == nil && v.pinned.HasFailedCalls() { // A glob takes such a failure for an empty directory.
-		err, failure = errUnread, errUnread
+	if misread := cmp.Or(v.checkReads(), t.checkParts()); failure == nil && misread != nil {
+		err, failure = misread, misread
 	}
-	if refusal := t.refusal.Load(); failure == nil && refusal != nil {
-		err, failure = refusal, refusal
-	}
-	t.State = Ready
-	if failure != nil {
-		t.State = Failed
+	if failure == nil {
+		t.State = Ready
+		t.noteKills(&processes.writers)
+	} else { // A writer that fails halfway makes the same calls as one that finishes, and then fails.
+		t.State, t.Cut = Failed, true
 	}
 	_ = t.savePlace() // A full disk must not keep the work from being published.
 	return err == nil && (failure == nil || command.PublishFailed), failure
 }
 
-// noteKills records which files the killed processes of a command may have cut off.
-func (t *task) noteKills(processes *family, failed bool) {
-	paths := processes.writers.cutPaths(failed)
-	noted, untimed := processes.kills()
-	if untimed || processes.writers.hasLostTrack() {
-		t.cutAll()
+// noteKills records which files the killed processes of a command that has succeeded may have cut off.
+func (t *task) noteKills(ws *writers) {
+	paths := ws.cutPaths()
+	if ws.hasLostTrack() {
+		t.Logger.Warn("too many processes were killed, so all that the task wrote is unfinished until 'coppice finish' accepts it")
+		t.Cut = true
 		return
 	}
-	t.Cut = noted
 	for _, path := range paths {
 		t.Logger.Warn("a killed process may have had this file open, so it is unfinished until 'coppice finish' accepts it", "path", path)
 		t.CutLogs = append(t.CutLogs, []byte(path))

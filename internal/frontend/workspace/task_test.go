@@ -18,6 +18,7 @@ import (
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/internal/frontend/mount"
+	"github.com/coppicefs/coppice/internal/lab/known"
 	"github.com/coppicefs/coppice/internal/sdk/lease"
 )
 
@@ -62,6 +63,48 @@ func TestRebase(t *testing.T) {
 				r.isTidy()
 			})
 		}
+	}
+}
+
+func TestAFileThatWasOnlyOpenedForWritingIsNoChange(t *testing.T) {
+	t.Parallel()
+	for name, j := range map[string]job{"root": {}, "user": {Unprivileged: true}} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			r.put("/run/d/db", "old")
+			r.put("/run/edited", "old")
+			task := r.start("cat <>d/db >out; cp -p edited was; printf new 1<>edited; touch -r was edited; rm was; "+pause, j).paused()
+			r.put("/run/d/db", "rival")
+			r.move("/run/d", "/run/e")
+			task.exits(0)
+			r.has("/run", "e/db=rival edited=new out=old")
+		})
+	}
+}
+
+func TestKeptWorkShowsNoInputAsZeros(t *testing.T) {
+	t.Parallel()
+	for _, state := range []State{Failed, Killed} {
+		t.Run(string(state), func(t *testing.T) {
+			r := newRig(t)
+			r.put("/run/reads", "1")
+			task := r.start("mkdir out; mv reads out; touch -d @5 out; "+pause+"; exit 3", job{}).paused()
+			if state == Killed {
+				task.kill()
+			} else {
+				task.exits(3)
+			}
+			work := r.kept(state)
+			if data, err := os.ReadFile(work + "/files/out/reads"); err == nil && string(data) != "1" {
+				t.Errorf("it has %q", data)
+			}
+			_, err := r.publish(work, Again{})
+			r.ok(err)
+			r.has("/run", "out/reads=1")
+			if dir, err := r.client.Stat(t.Context(), "/run/out"); err != nil || dir.GetMtimeNs() != 5e9 {
+				t.Error("the directory has lost its time:", dir, err)
+			}
+		})
 	}
 }
 
@@ -236,7 +279,7 @@ func TestADraftCannotBringBackAnID(t *testing.T) {
 
 func TestAStageThatIsMadeAfterItsTaskWasAbandonedIsCollected(t *testing.T) {
 	r := newRig(t)
-	work, c := r.failed(bulk+"true"), r.cluster.Client()
+	work, c := r.unpublished(bulk+"true"), r.cluster.Client()
 	var task *task
 	r.await("the work is free", func() bool {
 		task, _ = openTask(Config{Client: c}, work)
@@ -306,7 +349,7 @@ func TestAFailedCommand(t *testing.T) {
 	r.ok(err)
 
 	r.start("echo 3 >log; exit 3", job{Command: Command{PublishFailed: true}}).exits(3)
-	r.has("/run", "a=1 log=3")
+	r.has("/run", "a? log?")
 	if left, _ := os.ReadDir(r.spool); len(left) > 0 {
 		t.Fatal("the spool still has", left)
 	}
@@ -487,16 +530,22 @@ func TestATaskReadsNoUnfinishedFileUnlessItIsAllowed(t *testing.T) {
 		code int
 		want string
 	}{
-		"cp part copy":               {1, before},
-		"cp empty copy":              {1, before},
-		"cp ../outside copy":         {1, before},
-		"cat part | sort >sorted":    {refused, before},
-		"(echo more >>part) || true": {refused, before},
-		"ls -l; echo whole >part":    {0, "empty? part=whole"},
-		"rm part; echo 1 >empty":     {0, "empty=1"},
-		": >part; touch empty":       {0, "empty? part="},
-		"rm empty; touch empty":      {0, "empty= part?"},
-		"mv empty moved":             {0, "moved? part?"},
+		"cp part copy":                            {1, before},
+		"cp empty copy":                           {1, before},
+		"cp ../outside copy":                      {1, before},
+		"cat part | sort >sorted":                 {refused, before},
+		"(exec 3<>part) || true":                  {refused, before},
+		"echo more >>part; echo 1 >out":           {0, "empty? out=1 part?"},
+		"touch part; echo more >>part":            {0, before},
+		"echo more >>part; mv part moved":         {0, "empty? moved?"},
+		"echo more >>part; ln part link; rm part": {0, "empty? link?"},
+		"echo more >>part; rm part; echo 1 >part": {0, "empty? part=1"},
+		"echo more >>part; cp part copy":          {refused, before},
+		"ls -l; echo whole >part":                 {0, "empty? part=whole"},
+		"rm part; echo 1 >empty":                  {0, "empty=1"},
+		": >part; touch empty":                    {0, "empty? part="},
+		"rm empty; touch empty":                   {0, "empty= part?"},
+		"mv empty moved":                          {0, "moved? part?"},
 	} {
 		for _, unprivileged := range []bool{false, true} {
 			t.Run(script, func(t *testing.T) {
@@ -508,6 +557,25 @@ func TestATaskReadsNoUnfinishedFileUnlessItIsAllowed(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestARerunAddsToTheLogOfAFailedTask(t *testing.T) {
+	r := newRig(t)
+	r.start("echo 1 >>log; echo half >out; exit 3", job{Command: Command{PublishFailed: true}}).exits(3)
+	r.start("echo 2 >>log; echo whole >out", job{}).exits(0, "stays so", "path=/log")
+	r.has("/run", "log? out=whole")
+	if data, _, err := r.client.WithUnfinished().ReadFile(t.Context(), "/run/log"); string(data) != "1\n2\n" {
+		t.Errorf("the log has %q: %v", data, err)
+	}
+}
+
+// Sort opens its output as a program does that is to change a part of it, and nothing tells of its ftruncate.
+func TestARerunReplacesAPartThatItEmptiesAfterTheOpen(t *testing.T) {
+	known.Bug(t)
+	r := newRig(t)
+	r.leaveParts("half", "/run/out")
+	r.start("echo whole | sort -o out", job{}).exits(0)
+	r.has("/run", "out=whole")
 }
 
 func TestATaskReadsAFileThatWasFinishedAsItSawIt(t *testing.T) {

@@ -2,18 +2,21 @@
 
 package workspace
 
-// In a user namespace, mv moves a directory that existed by copying and removing it. A file that is open there stays
-// behind, and what is written to it afterwards would be lost. Mv lists the directory first, which the pinned mount
-// hears of. So the supervisor then takes hold of the files that are open there, and looks at them after the command.
-// A copy and a removal by two programs make the same calls as a move, and get the same answer.
+// Overlayfs cannot rename a directory that existed in a user namespace, nor for root if its path is long. Mv then copies
+// and removes it. A file that is open there stays behind, and what is written to it afterwards would be lost.
+// So a task fails if an open or mapped file loses a directory that existed, whichever program has removed that.
+//
+// A program lists a directory before it copies or removes it, which the pinned mount hears of. The supervisor then takes
+// hold of the files that are open there, and looks at them after the command.
 
 import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 
@@ -21,18 +24,30 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/durable"
-	"github.com/coppicefs/coppice/internal/frontend/mount"
 )
 
-const (
-	unmovedName = "unmoved"
-	maxHeld     = 256
-)
+const unmovedName = "unmoved"
 
-// heldFile was open for writing when a directory above it was listed.
+// heldEntry is a file or a directory of the layer.
+type heldEntry struct {
+	path   string
+	was    identity
+	handle *os.File // This is nil if no descriptor was to be had. The entry then counts as removed once it leaves its path.
+}
+
+func (e heldEntry) isRemoved() bool {
+	if e.handle == nil {
+		now, _, err := identify(e.path, unix.AT_SYMLINK_NOFOLLOW)
+		return err != nil || now != e.was
+	}
+	var s unix.Stat_t
+	return unix.Fstat(int(e.handle.Fd()), &s) != nil || s.Nlink == 0
+}
+
+// heldFile was open for writing when a directory above it was listed. Dir is the nearest of those.
 type heldFile struct {
-	file, parent *os.File
-	owners       map[string]string // This has the mount.OwnerXattr of each such directory, which a copy of it has too.
+	file, dir heldEntry
+	movers    []int // These ids are of the mv processes that ran then. To their callers, the directory has gone already.
 }
 
 // heldFiles has those of one command.
@@ -40,23 +55,23 @@ type heldFiles struct {
 	mu     sync.Mutex
 	view   *view // It is nil unless the command is running.
 	files  map[string]heldFile
+	lost   map[string]heldFile // These have been removed with their directories.
 	census census
 }
 
 func (h *heldFiles) start(v *view) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.view, h.files = v, map[string]heldFile{}
+	h.view, h.files, h.lost = v, map[string]heldFile{}, map[string]heldFile{}
 }
 
 // listing is told the path in the tree of each directory that is about to be listed.
 func (t *task) listing(at string) {
-	if !t.Unprivileged || at == string(t.Path) || !api.Within(at, string(t.Path)) {
+	if at == string(t.Path) || !api.Within(at, string(t.Path)) {
 		return
 	}
 	dir := t.inDirectory(at)
-	owner, err := getXattr(t.upper()+dir, mount.OwnerXattr)
-	if err != nil { // Then nothing in it has been written.
+	if info, err := os.Lstat(t.upper() + dir); err != nil || !info.IsDir() { // Then nothing in it has been written.
 		return
 	}
 	h := &t.held
@@ -65,31 +80,41 @@ func (t *task) listing(at string) {
 	if h.view == nil {
 		return
 	}
-	open := h.releaseClosed()
+	open, movers := h.review()
 	for path := range open {
-		if !api.Within(path, dir) {
-			continue
-		}
-		if _, held := h.files[path]; !held && len(h.files) < maxHeld {
-			h.hold(t.upper(), path)
-		}
-		if held, found := h.files[path]; found {
-			held.owners[dir] = owner
+		if api.Within(path, dir) {
+			h.hold(t.upper(), path, dir, movers)
 		}
 	}
 }
 
 // hold does not open a FIFO, whose writer would take that for a reader.
-func (h *heldFiles) hold(layer, path string) {
+func (h *heldFiles) hold(layer, path, dir string, movers []int) {
 	if info, err := os.Lstat(layer + path); err != nil || !info.Mode().IsRegular() {
 		return
 	}
-	file, err := os.OpenFile(layer+path, os.O_RDONLY|unix.O_NOFOLLOW|unix.O_NONBLOCK, 0)
-	parent, parentErr := os.OpenFile(filepath.Dir(layer+path), unix.O_PATH, 0)
-	h.files[path] = heldFile{file, parent, map[string]string{}}
-	if err != nil || parentErr != nil {
-		h.release(path)
+	if held, found := h.files[path]; found {
+		if !held.file.isRemoved() && len(held.dir.path) >= len(layer+dir) {
+			h.files[path] = heldFile{held.file, held.dir, movers}
+			return
+		}
+		held.close()
 	}
+	h.files[path] = heldFile{h.open(layer+path, unix.O_NONBLOCK), h.open(layer+dir, unix.O_PATH), movers}
+}
+
+func (h *heldFiles) open(path string, flags int) heldEntry {
+	e := heldEntry{path: path}
+	e.was, _, _ = identify(path, unix.AT_SYMLINK_NOFOLLOW)
+	if 2*(len(h.files)+len(h.lost)) < spareDescriptors() {
+		e.handle, _ = os.OpenFile(path, flags|unix.O_NOFOLLOW, 0)
+	}
+	return e
+}
+
+func (f heldFile) close() {
+	_ = f.file.handle.Close() // Either may be nil.
+	_ = f.dir.handle.Close()
 }
 
 // tidy lets the disk have the room of held files that have been closed and removed.
@@ -97,94 +122,62 @@ func (h *heldFiles) tidy() {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.view != nil && len(h.files) > 0 {
-		h.releaseClosed()
+		h.review()
 	}
 }
 
-// releaseClosed lets go of the files that have been closed while their directories stayed. It returns the open paths.
-func (h *heldFiles) releaseClosed() map[string]bool {
-	open := map[string]bool{}
+// review sets the lost files aside, and lets go of those that have been closed.
+// It returns the open paths, and the ids of the processes that are mv.
+func (h *heldFiles) review() (open map[string]bool, movers []int) {
+	open = map[string]bool{}
 	members, self := h.census.descendants()
+	shown := h.view.placesFor(members)
 	for _, p := range members {
-		for _, path := range openInView(p, self, h.view) {
-			open[strings.TrimSuffix(path, " (deleted)")] = true
+		if p.name == "mv" {
+			movers = append(movers, p.pid)
+		}
+		files, _ := shown.writtenBy(p, self)
+		for _, file := range files {
+			open[strings.TrimSuffix(file.path, deletedMark)] = true
 		}
 	}
 	for path, held := range h.files {
-		if !open[path] && held.stays() {
-			h.release(path)
+		switch {
+		case held.dir.isRemoved() && held.file.isRemoved():
+			h.lost[path].close()
+			h.lost[path] = held
+			delete(h.files, path)
+		case !open[path] && !slices.ContainsFunc(held.movers, func(pid int) bool { return slices.Contains(movers, pid) }):
+			held.close()
+			delete(h.files, path)
 		}
 	}
-	return open
+	return open, movers
 }
 
-func (h *heldFiles) release(path string) {
-	_ = h.files[path].file.Close()
-	_ = h.files[path].parent.Close()
-	delete(h.files, path)
-}
-
-// stays reports whether the file's directory has not been removed.
-func (f heldFile) stays() bool {
-	var s unix.Stat_t
-	return unix.Fstat(int(f.parent.Fd()), &s) == nil && s.Nlink > 0
-}
-
-// checkMoves fails if a file was written after mv had copied it. Its copy is then cut, and the work keeps its bytes.
+// checkMoves fails if a file has lost its directory while it was open. The work keeps its bytes.
 func (t *task) checkMoves() (failure error) {
 	h := &t.held
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	if len(h.files) > 0 {
+		h.review()
+	}
 	h.view = nil
-	copies := sync.OnceValue(t.directoriesByOwner)
-	for path, held := range h.files {
-		checked := map[string]bool{}
-		for dir, owner := range held.owners {
-			if held.stays() {
-				break
-			}
-			for _, copied := range copies()[owner] {
-				checked[copied+path[len(dir):]] = true
-			}
+	for _, held := range h.files {
+		held.close()
+	}
+	for _, path := range slices.Sorted(maps.Keys(h.lost)) {
+		held := h.lost[path]
+		err := fmt.Errorf("%s was open for writing when its directory was removed, or moved by a copy", path[1:])
+		if held.file.handle != nil {
+			kept := filepath.Join(t.dir, unmovedName, path)
+			err = errors.Join(fmt.Errorf("%w; all its bytes are in %s", err, kept), keepBytes(held.file.handle, kept))
 		}
-		for copied := range checked {
-			failure = errors.Join(failure, t.checkCopy(held.file, copied))
-		}
-		h.release(path)
+		held.close()
+		failure = errors.Join(failure, err)
 	}
 	return failure
-}
-
-func (w *work) directoriesByOwner() map[string][]string {
-	dirs := map[string][]string{}
-	_ = filepath.WalkDir(w.upper(), func(path string, entry fs.DirEntry, err error) error {
-		if err == nil && entry.IsDir() {
-			owner, _ := getXattr(path, mount.OwnerXattr)
-			dirs[owner] = append(dirs[owner], path[len(w.upper()):])
-		}
-		return nil
-	})
-	return dirs
-}
-
-func (w *work) checkCopy(file *os.File, path string) error {
-	var left, copied unix.Stat_t
-	if err := unix.Fstat(int(file.Fd()), &left); err != nil || left.Nlink > 0 {
-		return err
-	}
-	// A removal sets only the change time, and a write sets both. A copy has its source's mtime, until it is changed.
-	written := left.Mtim.Nano() >= left.Ctim.Nano()
-	if err := unix.Lstat(w.upper()+path, &copied); err == nil {
-		older := copied.Mtim.Nano() < left.Mtim.Nano() || copied.Mtim == left.Mtim && copied.Size < left.Size
-		written = older || written && copied.Mtim != left.Mtim
-	}
-	if !written {
-		return nil
-	}
-	w.CutLogs = append(w.CutLogs, []byte(path))
-	kept := filepath.Join(w.dir, unmovedName, path)
-	const text = "%s was written after its directory was moved, which a user's task does by a copy; all its bytes are in %s"
-	return errors.Join(fmt.Errorf(text, path[1:], kept), keepBytes(file, kept))
 }
 
 func keepBytes(from *os.File, path string) error {

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -15,6 +16,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/sys/unix"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
@@ -97,8 +99,11 @@ func (u *uploader) edit(path string, offset, size int64) (*api.Edit, error) {
 	if err != nil {
 		return nil, err
 	}
-	data := make([]byte, size)
-	_, err = file.ReadAt(data, offset)
+	var data []byte
+	if !isHole(file, offset, size) {
+		data = make([]byte, size)
+		_, err = file.ReadAt(data, offset)
+	}
 	_ = file.Close()
 	if err != nil {
 		return nil, err
@@ -114,6 +119,11 @@ func (u *uploader) edit(path string, offset, size int64) (*api.Edit, error) {
 		return nil, err
 	}
 	return &api.Edit{Offset: uint64(offset), Content: &api.Edit_Chunk{Chunk: chunk}}, nil
+}
+
+func isHole(file *os.File, offset, size int64) bool {
+	next, err := file.Seek(offset, unix.SEEK_DATA)
+	return err == nil && next >= offset+size || errors.Is(err, unix.ENXIO)
 }
 
 // follow uploads each chunk of a growing file once the file has passed its end, until ctx ends.

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -22,24 +21,23 @@ import (
 const (
 	mountFlags = unix.MS_NOSUID | unix.MS_NODEV
 	// viewSource is what the table of mounts shows as the device of a task's own.
-	viewSource = "coppice-run"
+	viewSource = mount.ViewSource
 )
-
-// pinnedSource is the viewSource of the pinned mount, by which a task within the task knows its tree.
-func pinnedSource(tree string) string { return fmt.Sprintf("%s:%x", viewSource, tree) }
 
 // view is what a command sees: a pinned mount of the whole tree, with an overlay on the task's directory.
 type view struct {
 	start   string // The command starts here.
 	overlay string
-	places  map[string]string // These local paths show the task's directory, or the part of it that has this path in it.
+	places  places
 	tree    string
 	pinned  *mount.Mount
+	seals   *seals
+	found   mountTable // These are the mounts that it has dealt with.
 }
 
 // mountView mounts the view, in the work's directory and over the machine's ordinary mounts. Close it even if it fails.
 func (t *task) mountView(ctx context.Context, root *api.Entry) (view, error) {
-	var v view
+	v := view{seals: new(seals)}
 	if !Isolated() {
 		return v, errors.New("workspace: the process has no mount namespace of its own")
 	}
@@ -47,7 +45,8 @@ func (t *task) mountView(ctx context.Context, root *api.Entry) (view, error) {
 		return v, kernel.ExplainUserNamespace(fmt.Errorf("a task needs root, or user namespaces in which it may mount: %w", err))
 	}
 	here, _ := unix.Getwd() // It has no path once its mount is released.
-	ordinary, err := t.ordinaryMounts(ctx)
+	v.found = ownMounts()
+	ordinary, err := t.ordinaryMounts(ctx, v.found)
 	if err != nil {
 		return v, err
 	}
@@ -65,10 +64,16 @@ func (t *task) mountView(ctx context.Context, root *api.Entry) (view, error) {
 	}
 	config := mount.Config{
 		Client: t.Client, At: t.Version, Logger: t.Logger, AllowOther: !t.Unprivileged, OwnAll: t.Unprivileged, ForOthers: true,
-		Source: pinnedSource(t.Tree), Overlaid: string(t.Path), WhileOwning: t.whileShowing, Listing: t.listing,
+		Source: mount.TaskSource(t.Tree), Overlaid: string(t.Path), WhileOwning: t.whileShowing, Listing: t.listing,
+	}
+	if t.choosesGroups() {
+		config.Reading = t.sources.note
+		if err := t.sources.start(t.dir, root); err != nil {
+			return v, err
+		}
 	}
 	if t.RefusedParts {
-		config.RefusingPart = t.refusingPart
+		config.RefusesPart = t.refusesPart
 	}
 	v.pinned, err = mount.Start(ctx, tree, config)
 	if err != nil {
@@ -76,7 +81,7 @@ func (t *task) mountView(ctx context.Context, root *api.Entry) (view, error) {
 	}
 	v.tree = tree
 	v.overlay = filepath.Join(tree, string(t.Path))
-	v.start, v.places = v.overlay, map[string]string{v.overlay: "/"}
+	v.start, v.places = v.overlay, places{{v.overlay, "/"}: true}
 	if err := fusedev.Aside(func() error { return t.mountOverlay(v.overlay, scratch) }); err != nil {
 		return v, blame("a task needs overlayfs, and a --spool on a local disk: "+t.Spool, err)
 	}
@@ -84,20 +89,29 @@ func (t *task) mountView(ctx context.Context, root *api.Entry) (view, error) {
 	if err != nil {
 		return v, err
 	}
-	return v, fusedev.Aside(func() error { return v.cover(ordinary, string(t.Path), here) })
+	if err := fusedev.Aside(func() error { return v.cover(ordinary, string(t.Path), here) }); err != nil {
+		return v, err
+	}
+	if err := v.sealOff(ordinary); err != nil {
+		return v, err
+	}
+	return v, passOnMounts()
+}
+
+// checkReads fails if any call of the command has gone without a true answer. A glob takes that for an empty directory.
+func (v *view) checkReads() error {
+	if refusal := v.seals.refusal.Load(); refusal != nil {
+		return refusal
+	}
+	if v.pinned.HasFailedCalls() {
+		return errUnread
+	}
+	return nil
 }
 
 var errNotStarted = api.Errorf(api.Code_UNAVAILABLE, "", "no server has answered in time, so the task was not started")
 
 var errUnread = api.Errorf(api.Code_UNAVAILABLE, "", "a read of the tree has failed, so the command may have missed some inputs")
-
-// refusingPart is told of each open of an unfinished file. The first fails the task, since a pipeline may swallow the error.
-func (t *task) refusingPart(path string) {
-	refusal := api.Errorf(api.Code_UNFINISHED, path, "the task has tried to read it, and it may be only a part")
-	if t.refusal.CompareAndSwap(nil, refusal) {
-		t.Logger.Warn("this file is unfinished, so the task may read it only with --unfinished", "path", path)
-	}
-}
 
 // blame adds the likely cause to a failure to mount, unless the servers were the cause.
 func blame(suspect string, err error) error {
@@ -149,23 +163,6 @@ func (t *task) mountOverlay(lower, scratch string) error {
 		options += fmt.Sprintf(",%s=/proc/thread-self/fd/%d", name, fd)
 	}
 	return unix.Mount(viewSource, lower, "overlay", mountFlags|unix.MS_NOATIME, options)
-}
-
-// contains reports whether a local path leads into the task's directory.
-func (v *view) contains(local string) bool { return v.pathOf(local) != "" }
-
-// pathOf returns where a local path leads in the task's directory, or "".
-func (v *view) pathOf(local string) string {
-	var nearest string
-	for place := range v.places {
-		if len(place) > len(nearest) && api.Within(local, place) {
-			nearest = place
-		}
-	}
-	if nearest == "" {
-		return ""
-	}
-	return filepath.Join(v.places[nearest], strings.TrimPrefix(local, nearest))
 }
 
 // freeze makes the overlay read-only. The kernel refuses that as EBUSY while any file is open for writing.

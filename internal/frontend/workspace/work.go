@@ -66,7 +66,7 @@ type record struct {
 	Drafted *place
 	// RefusedParts says that the command could not read unfinished files.
 	RefusedParts bool
-	// Cut says that a writer may have been stopped halfway, so that only the files in closedFiles are whole.
+	// Cut says that a writer may have been stopped halfway, so that all the files that the task wrote are unfinished.
 	Cut bool
 	// CutLogs are the paths of the files that single processes had open when they were killed. Those are not whole either.
 	CutLogs [][]byte
@@ -98,6 +98,9 @@ type work struct {
 	// overlayTop is the top of the overlay, in the process that has mounted that.
 	overlayTop *os.File
 }
+
+// choosesGroups reports whether the groups in the layer are not yet those that are to be published.
+func (r record) choosesGroups() bool { return r.Unprivileged || r.Group != nil }
 
 func (w *work) upper() string { return filepath.Join(w.dir, "files") }
 
@@ -171,7 +174,7 @@ func openWork(dir string) (*work, error) {
 		w.close()
 		return nil, err
 	}
-	w.Cut = w.Cut || w.State == Running // Its process has been killed.
+	w.Cut = w.Cut || w.State == Running || w.State == Failed // If it seems to be running, its process has been killed.
 	_, err = os.Stat(filepath.Join(w.dir, unsentName))
 	w.sent = err != nil || w.outlivedItsBoot()
 	return w, nil
@@ -238,7 +241,7 @@ func sweep(spool string) {
 type KeptError struct {
 	Work  string // This is for Publish and Drop.
 	Files string // This directory has the files that the task wrote.
-	Cut   bool   // Some of them may be published only as unfinished.
+	Cut   bool   // They can be published only as unfinished.
 	// Untraced says that it may have been published in a directory that can no longer be found.
 	Untraced bool
 	// Forgotten says that it may have been published, and that its directory can no longer tell.
@@ -272,7 +275,8 @@ func List(spool string) ([]Summary, error) {
 		}
 		if r.State == Running {
 			if w, err := lockWork(dir); err == nil {
-				r.State = Killed
+				r.State, w.record = Killed, r
+				w.hideStubs()
 				w.close()
 			}
 		}

@@ -3,25 +3,65 @@
 package workspace
 
 // Once a process is dead, nothing says what it was writing. So while the command runs, the supervisor keeps noting
-// what each process has open. That never decides whether a task is published, but only which files are unfinished.
+// what each process has open. That matters only to a task that succeeds, since all that any other wrote is unfinished.
 
 import (
+	"context"
+	"errors"
 	"io/fs"
 	"maps"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/coppicefs/coppice/internal/base/kernel"
+	"github.com/coppicefs/coppice/internal/base/retry"
 )
 
 const (
-	// maxHandles bounds the writers whose ends are asked for, and maxCut the records of what the killed have cut off.
-	maxHandles = 256
-	maxCut     = 1 << 16
-	noHandle   = -1
+	// maxCut bounds the records of what the killed have cut off.
+	maxCut    = 1 << 16
+	noHandle  = -1
+	lookEvery = 100 * time.Millisecond
 )
+
+// spareDescriptors is how many descriptors the supervisor may spend on the task's writers, and again on files that they write.
+var spareDescriptors = sync.OnceValue(func() int {
+	var limit unix.Rlimit
+	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) // Without an answer it spends none.
+	return int(min(limit.Cur/3, 1<<16))
+})
+
+// fileClock reads the clock from which files get their times.
+func fileClock() int64 {
+	var now unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_REALTIME_COARSE, &now) // Linux has it, and a time of 0 errs on the safe side.
+	return now.Nano()
+}
+
+// watch looks at the task's processes and its disk until ctx ends, and works for at most a twentieth of the time.
+// Most writers start with the command, so the first looks come sooner.
+func (t *task) watch(ctx context.Context, f *family, v *view) {
+	var c census
+	for pause := lookEvery / 32; retry.Sleep(ctx, pause); {
+		began, at := time.Now(), fileClock()
+		members, self := c.descendants()
+		f.writers.look(at, members, self, v.placesFor(members))
+		t.held.tidy()
+		t.parts.tidy()
+		t.watchRoom()
+		_ = os.Chtimes(filepath.Join(t.dir, recordName), time.Time{}, time.Unix(0, at)) // It tells when the task was last seen.
+		pause = min(2*pause, lookEvery)
+		if pause == lookEvery {
+			pause = max(pause, 20*time.Since(began))
+		}
+	}
+}
 
 // identity stands for a file of the layer under any name. A later one may have its inode.
 type identity struct {
@@ -30,9 +70,9 @@ type identity struct {
 }
 
 // identify returns the identity of a file, and its change time.
-func identify(path string) (file identity, ctime int64, err error) {
+func identify(path string, flags int) (file identity, ctime int64, err error) {
 	var s unix.Statx_t
-	err = unix.Statx(unix.AT_FDCWD, path, unix.AT_SYMLINK_NOFOLLOW, unix.STATX_BASIC_STATS|unix.STATX_BTIME, &s)
+	err = unix.Statx(unix.AT_FDCWD, path, flags, unix.STATX_BASIC_STATS|unix.STATX_BTIME, &s)
 	return identity{s.Ino, s.Btime.Sec*1e9 + int64(s.Btime.Nsec)}, s.Ctime.Sec*1e9 + int64(s.Ctime.Nsec), err
 }
 
@@ -40,8 +80,11 @@ func identify(path string) (file identity, ctime int64, err error) {
 type writer struct {
 	seenAt   int64
 	files    map[identity]bool // It or a descendant had these open or mapped for writing. A signal is often passed on.
+	restless bool              // It has gone from one file to another, or hides them, so it may have others by now.
 	oomKills string            // This was the machine's count of those.
 	handle   int               // This is a pidfd, or noHandle.
+	unheld   bool              // It needs a handle, and none was to be had.
+	killed   bool              // A look has found it dying of SIGKILL.
 }
 
 // span is a stretch of the clock from which files get their times.
@@ -56,14 +99,13 @@ type writers struct {
 	byPID    map[int]*writer
 	handles  int
 
-	orphaned map[identity]bool // Killed orphans had these open.
-	unseen   []span            // Killed orphans were alive during these, when no look saw what they opened.
-	awaited  map[identity]bool // Killed processes had these open, whose ends were the command's to report.
-	lost     bool              // There have been too many to record, so any file may be cut off.
+	cut    map[identity]bool // Killed orphans had these open, or processes that SIGKILL has ended.
+	unseen []span            // Such processes were alive during these, when no look saw what they opened.
+	lost   bool              // There have been too many to record, so any file may be cut off.
 }
 
 // look is given the processes that were running at a time, each before its children.
-func (ws *writers) look(at int64, members []process, self process, v *view) {
+func (ws *writers) look(at int64, members []process, self process, shown places) {
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
 	now, kills := map[int]*writer{}, oomKills()
@@ -71,18 +113,22 @@ func (ws *writers) look(at int64, members []process, self process, v *view) {
 	for _, p := range slices.Backward(members) {
 		w := ws.writerOf(p.pid)
 		now[p.pid] = w
-		files, err := ws.filesOf(p, self, v)
+		files, err := ws.filesOf(p, self, shown)
+		hidden := err != nil && !p.exiting && !p.isDying()
+		if len(files) > 0 || hidden {
+			ws.hold(w, p.pid)
+		}
 		for _, file := range beneath[p.pid] {
 			files[file] = true
 		}
 		beneath[p.parent] = slices.AppendSeq(beneath[p.parent], maps.Keys(files))
-		if len(files) > 0 {
-			ws.hold(w, p.pid)
-		}
+		w.killed = w.killed || p.exiting && p.status == int(unix.SIGKILL)
+		w.restless = w.restless || hidden
 		if err != nil || p.isDying() { // Some of its files may be hidden, or closed already.
 			maps.Copy(w.files, files)
 			continue
 		}
+		w.restless = w.restless || !isSubset(w.files, files)
 		w.seenAt, w.files, w.oomKills = at, files, kills
 	}
 	for pid, w := range ws.byPID {
@@ -91,6 +137,15 @@ func (ws *writers) look(at int64, members []process, self process, v *view) {
 		}
 	}
 	ws.byPID, ws.lookedAt = now, at
+}
+
+func isSubset(some, all map[identity]bool) bool {
+	for file := range some {
+		if !all[file] {
+			return false
+		}
+	}
+	return true
 }
 
 // writerOf takes a process that no look has found for one that has started since the last.
@@ -102,17 +157,15 @@ func (ws *writers) writerOf(pid int) *writer {
 }
 
 // filesOf fails for a process that Linux hides from its own user, such as ssh-agent.
-func (ws *writers) filesOf(p, self process, v *view) (map[identity]bool, error) {
+func (ws *writers) filesOf(p, self process, shown places) (map[identity]bool, error) {
 	files := map[identity]bool{}
-	paths := openInView(p, self, v)
-	mapped, err := p.mappedForWriting()
-	for _, local := range mapped {
-		if v.contains(local) {
-			paths = append(paths, v.pathOf(local))
+	written, err := shown.writtenBy(p, self)
+	for _, w := range written {
+		file, _, err := identify(ws.layer+w.path, unix.AT_SYMLINK_NOFOLLOW)
+		if err != nil && w.descriptor != "" { // It may have another name by now, as after O_TMPFILE and linkat.
+			file, _, err = identify(w.descriptor, unix.AT_STATX_DONT_SYNC)
 		}
-	}
-	for _, path := range paths {
-		if file, _, err := identify(ws.layer + path); err == nil {
+		if err == nil {
 			files[file] = true
 		}
 	}
@@ -121,61 +174,80 @@ func (ws *writers) filesOf(p, self process, v *view) (map[identity]bool, error) 
 
 // hold makes it possible to ask how a writer has ended, though its parent has waited for it.
 func (ws *writers) hold(w *writer, pid int) {
-	if w.handle != noHandle || ws.handles == maxHandles {
+	if w.handle != noHandle {
 		return
 	}
-	if handle, err := unix.PidfdOpen(pid, 0); err == nil {
+	if ws.handles >= spareDescriptors() {
+		w.unheld = true
+		return
+	}
+	handle, err := unix.PidfdOpen(pid, 0)
+	w.unheld = err != nil && !errors.Is(err, unix.ESRCH) && !errors.Is(err, unix.EINVAL) // Those say that it has just gone.
+	if err == nil {
 		w.handle = handle
 		ws.handles++
 	}
 }
 
-// release notes whether a writer that has gone was killed. Before Linux 6.15, only the OOM killer's count tells.
-func (ws *writers) release(w *writer) {
+// tellsOfEnds reports whether a pidfd tells how a process has ended.
+var tellsOfEnds = sync.OnceValue(func() bool { return !kernel.Running().Before(6, 15) })
+
+// mayBeKilled reports whether SIGKILL may have ended a writer that has gone.
+// Before Linux 6.15, only the OOM killer's count tells.
+func (w *writer) mayBeKilled() bool {
+	if w.killed || w.unheld && tellsOfEnds() {
+		return true
+	}
 	info := unix.PidfdInfo{Mask: unix.PIDFD_INFO_EXIT}
-	err := unix.IoctlPidfdInfo(w.handle, &info)
+	if unix.IoctlPidfdInfo(w.handle, &info) != nil {
+		return len(w.files) > 0 && w.oomKills != oomKills()
+	}
+	return signalOf(syscall.WaitStatus(info.Exit_code)) == unix.SIGKILL
+}
+
+// release notes the end of a writer that has gone.
+func (ws *writers) release(w *writer) {
+	if w.mayBeKilled() {
+		ws.note(w, w.restless)
+	}
 	if w.handle != noHandle {
 		_ = unix.Close(w.handle)
 		ws.handles--
 	}
-	if isKilled(syscall.WaitStatus(info.Exit_code)) || err != nil && len(w.files) > 0 && w.oomKills != oomKills() {
-		ws.note(ws.awaited, w)
-	}
 }
 
-func (ws *writers) note(cut map[identity]bool, w *writer) {
-	if len(cut)+len(ws.unseen) >= maxCut {
+// note records the files of a killed writer, and perhaps all that has changed since it was last seen.
+func (ws *writers) note(w *writer, withUnseen bool) {
+	if len(ws.cut)+len(ws.unseen) >= maxCut {
 		ws.lost = true
 		return
 	}
-	maps.Copy(cut, w.files)
+	maps.Copy(ws.cut, w.files)
+	if withUnseen {
+		const tick = 10e6 // A file's time may be so many nanoseconds ahead of fileClock.
+		ws.unseen = append(ws.unseen, span{w.seenAt, fileClock() + tick})
+	}
 }
 
 // orphanKilled must be called before the orphan is reaped.
 func (ws *writers) orphanKilled(pid int) {
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
-	w := ws.writerOf(pid)
-	ws.note(ws.orphaned, w)
-	if !ws.lost {
-		const tick = 10e6 // A file's time may be so many nanoseconds ahead of fileClock.
-		ws.unseen = append(ws.unseen, span{w.seenAt, fileClock() + tick})
-	}
+	ws.note(ws.writerOf(pid), true)
 }
 
 // cutPaths returns those of the files that killed processes may have had open. It is called once all have ended.
-// A command such as make tells of a kill by a plain failure, and a daemon by its own death. After either, their children count too.
-func (ws *writers) cutPaths(failed bool) (paths []string) {
+func (ws *writers) cutPaths() (paths []string) {
 	ws.look(fileClock(), nil, process{}, nil)
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
-	if len(ws.orphaned)+len(ws.unseen) == 0 && (!failed || len(ws.awaited) == 0) {
+	if len(ws.cut)+len(ws.unseen) == 0 {
 		return nil
 	}
 	_ = filepath.WalkDir(ws.layer, func(path string, entry fs.DirEntry, _ error) error {
-		file, ctime, err := identify(path)
+		file, ctime, err := identify(path, unix.AT_SYMLINK_NOFOLLOW)
 		unseen := slices.ContainsFunc(ws.unseen, func(s span) bool { return ctime >= s.from && file.born <= s.to })
-		cut := unseen || ws.orphaned[file] || ws.awaited[file]
+		cut := unseen || ws.cut[file]
 		if err == nil && cut && entry.Type().IsRegular() {
 			paths = append(paths, path[len(ws.layer):])
 		}

@@ -3,7 +3,6 @@ package demo
 
 import (
 	"errors"
-	"math/rand/v2"
 	"runtime"
 	"sync"
 	"time"
@@ -43,7 +42,7 @@ func options(duration time.Duration) bench.Options {
 	}
 	return bench.Options{
 		Workload: "lab",
-		Config:   workload.Config{Seed: 1 + rand.Uint64N(1e6), Workers: workers, Entries: uint64(50 * workers), LargeRun: 5 * workers},
+		Config:   workload.Config{Seed: 1, Workers: workers, Entries: uint64(50 * workers), LargeRun: 5 * workers},
 		Rate:     5 * workers, Connections: workers,
 		WarmUp: 2 * time.Second, Duration: duration, Fault: bench.Kill,
 	}

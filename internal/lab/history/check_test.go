@@ -66,6 +66,7 @@ func story(records ...*Record) *History {
 
 func TestCheck(t *testing.T) {
 	name := &api.Op{Op: &api.Op_NameVersion{NameVersion: &api.NameVersion{Name: "n"}}}
+	nameOfA := &api.Op{Op: &api.Op_NameVersion{NameVersion: &api.NameVersion{Name: "n", Path: "/a"}}}
 	release := &api.Op{Op: &api.Op_ReleaseVersion{ReleaseVersion: &api.ReleaseVersion{Name: "n"}}}
 	pin := &api.Op{Op: &api.Op_TakeLease{TakeLease: &api.TakeLease{Nonce: 1, Pin: true}}}
 	watch := func(through uint64, events ...Event) *Record {
@@ -96,6 +97,8 @@ func TestCheck(t *testing.T) {
 		{"a torn listing", story(write(3, ok, put("/a/f"), put("/a/g")),
 			&Record{Verb: List, Path: "/a", Version: 3, Entries: []Entry{file("f", 3)}}), ReadRule, true},
 		{"a name moves", story(write(3, ok, name), stat(4, "/f", 0).at(At{Name: "n"})), HoldRule, false},
+		{"a name keeps nothing", story(write(3, ok, nameOfA), write(3, ok, removeAll("/a", 2)),
+			stat(3, "/a", 0).at(At{Name: "n"})), HoldRule, false},
 		{"a pinned version expires", story(write(3, ok, pin), expired(At{Number: 3})), HoldRule, false},
 		{"a young version expires", story(write(3, ok, put("/f")), write(4, ok, put("/g")), expired(At{Number: 4})), ExpiryRule, false},
 		{"a watch misses a change", story(write(3, ok, put("/f")), watch(3)), WatchRule, false},

@@ -100,7 +100,7 @@ func (e *edit) do(op *api.Op) api.Code {
 		_, code := e.take(e.trash[op.EmptyTrash.GetId()])
 		return code
 	case *api.Op_NameVersion:
-		return e.name(op.NameVersion.GetName())
+		return e.name(op.NameVersion)
 	case *api.Op_ReleaseVersion:
 		_, code := e.take(subject{name: op.ReleaseVersion.GetName()})
 		return code
@@ -167,10 +167,20 @@ func (e *edit) take(about subject) (*node, api.Code) {
 	return n, refuse(n == nil, api.Code_NOT_FOUND)
 }
 
-func (e *edit) name(name string) api.Code {
-	taken := e.recall(subject{name: name}) != nil
-	e.state = e.noting(subject{name: name}, &node{hash: 1})
-	return refuse(taken, api.Code_EXISTS)
+func (e *edit) name(op *api.NameVersion) api.Code {
+	name := subject{name: op.GetName()}
+	if e.recall(name) != nil {
+		return api.Code_EXISTS
+	}
+	e.state = e.noting(name, &node{hash: 1})
+	if op.GetPath() == "" {
+		return ok
+	}
+	dir, code := e.root.find(op.GetPath())
+	if code != ok {
+		return code
+	}
+	return refuse(dir.Kind != api.Kind_DIRECTORY, api.Code_NOT_DIRECTORY)
 }
 
 // guard looks at every entry that the caller is supposed to have seen, and trusts no summary.

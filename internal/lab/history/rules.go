@@ -20,6 +20,7 @@ type rules struct {
 // hold is a name or a pin, and the time in which it certainly held its version.
 type hold struct {
 	name        string
+	dir         string // A name keeps only this, if it is set.
 	nonce       uint64
 	version     uint64
 	from, until time.Duration
@@ -33,7 +34,7 @@ func newRules(records []*Record, conditions Conditions) *rules {
 		for _, op := range r.Ops {
 			name, pin := op.GetNameVersion(), op.GetTakeLease()
 			if r.Code == ok && (name != nil || pin.GetPin()) {
-				h := hold{name.GetName(), pin.GetNonce(), cmp.Or(name.GetVersion(), pin.GetVersion(), r.Version), r.Return, math.MaxInt64}
+				h := hold{name.GetName(), name.GetPath(), pin.GetNonce(), cmp.Or(name.GetVersion(), pin.GetVersion(), r.Version), r.Return, math.MaxInt64}
 				rules.holds = append(rules.holds, h)
 			}
 			for i, h := range rules.holds {
@@ -95,6 +96,8 @@ func (rules *rules) named(r *Record) (Rule, string) {
 			return HoldRule, fmt.Sprintf("the name is that of version %d", h.version)
 		case h.covers(r) && (r.Version == 0 || r.Code == api.Code_EXPIRED):
 			return HoldRule, "the name had not been released"
+		case r.Version == h.version && r.Path == h.dir && r.Code != ok:
+			return HoldRule, "the named version lacks the directory that was named"
 		}
 	}
 	return "", ""
@@ -114,7 +117,7 @@ func (rules *rules) expiry(r *Record) (Rule, string) {
 	switch {
 	case version == 0:
 		return ExpiryRule, "it needs nothing that can expire"
-	case r.Verb != Watch && slices.ContainsFunc(rules.holds, func(h hold) bool { return h.version == version && h.covers(r) }):
+	case r.Verb != Watch && slices.ContainsFunc(rules.holds, func(h hold) bool { return h.dir == "" && h.version == version && h.covers(r) }):
 		return HoldRule, fmt.Sprintf("version %d was named or pinned", version)
 	case !rules.older(version, r, rules.History):
 		return ExpiryRule, fmt.Sprintf("version %d was not %v old", version, rules.History)

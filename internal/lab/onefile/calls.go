@@ -12,6 +12,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 )
 
@@ -108,7 +109,7 @@ func (p *player) descriptorCall(c Call) (_ *opening, err error) {
 
 // wentToTrash reports whether a call has said that its file was removed or replaced, and that the trash has the bytes (P40).
 func wentToTrash(c Call, err error) bool {
-	return c.Is("flush", "close", "exit") && errors.Is(err, syscall.ESTALE)
+	return c.Is("sync", "flush", "close", "exit") && errors.Is(err, syscall.ESTALE)
 }
 
 func (p *player) open(d *descriptor) (err error) {
@@ -150,7 +151,7 @@ func (p *player) write(d *descriptor, verb string) error {
 	}
 	switch {
 	case d.writer == nil:
-		err = d.kernel.write(d.file, d.position, data[0])
+		err = p.mayEmpty(d, func() error { return d.kernel.write(d.file, d.position, data[0]) })
 	case kind == appended:
 		_, err = d.writer.Append([]byte(data))
 	default:
@@ -164,19 +165,52 @@ func (p *player) write(d *descriptor, verb string) error {
 	return nil
 }
 
-func (p *player) truncate(d *descriptor, verb string) error {
+// mayEmpty makes a change. If that is the first since a lock took an emptier on to another's content, and leaves nothing of
+// that, it empties the file again. A new birth shows whether it has.
+func (p *player) mayEmpty(d *descriptor, change func() error) error {
+	before := p.treeAt(p.now() - 1)
+	replaces := before.bytes == "" || (len(before.bytes) == 1 && d.position == 0)
+	if d.began == p.now() || !p.crosses(d.output) || !replaces {
+		return change()
+	}
+	born := func() uint64 {
+		stats, _ := p.sdk.Internal().Conn.Stat(p.ctx, &api.Stat{Paths: []string{p.path()}, AsIs: true})
+		for _, found := range stats.GetFound() {
+			return found.GetEntry().GetBorn()
+		}
+		return 0
+	}
+	former := born()
+	err := change()
+	if born() != former {
+		d.output = p.newOutput(d.opening, true)
+		p.note(d.output, truncated, 0, 0).confirmed = p.now()
+	}
+	return err
+}
+
+func (p *player) truncate(d *descriptor, verb string) (err error) {
 	size := 1
 	if verb == "empty" {
 		size = 0
+	}
+	switch {
+	case d.writer != nil:
+		err = d.writer.Truncate(int64(size))
+	case size == 0:
+		err = d.kernel.truncate(d.file, size)
+	default:
+		err = p.mayEmpty(d, func() error { return d.kernel.truncate(d.file, size) })
+	}
+	if errors.Is(err, syscall.EHOSTDOWN) { // It has not happened, and never will.
+		return err
+	}
+	if size == 0 {
 		d.position = 0
 		d.output = p.newOutput(d.opening, true)
 	}
 	c := p.note(d.output, truncated, size, 0)
-	if d.writer != nil {
-		return d.writer.Truncate(int64(size))
-	}
-	err := d.kernel.truncate(d.file, size)
-	if err == nil && !p.removedDuring(d.opening) {
+	if err == nil && d.writer == nil && !p.removedDuring(d.opening) {
 		c.confirmed = p.now()
 	}
 	return err

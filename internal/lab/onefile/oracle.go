@@ -22,7 +22,7 @@ const (
 	Mixed      Breach = "two rewrites are mixed (P47)"
 	Part       Breach = "a part passes for the whole (P37)"
 	Holed      Breach = "a whole file has displaced a live writer, and has a hole (P47)"
-	Untold     Breach = "the close of a displaced output succeeds (P40)"
+	Untold     Breach = "the close or sync of a displaced output succeeds (P40)"
 	Scattered  Breach = "no file has all of a closed output (P40)"
 	NeverWhole Breach = "a closed rewrite is whole nowhere (P40, P47)"
 	Missing    Breach = "the file lacks what one of its writers saved (P25, P45, P46, P49)"
@@ -46,7 +46,7 @@ var checks = []struct {
 	{Garbled, (*record).garbled}, {Lost, (*record).lost}, {Mixed, (*record).mixed}, {Part, (*record).part},
 	{Holed, (*record).holed}, {Scattered, (*record).scattered}, {NeverWhole, (*record).neverWhole},
 	{Missing, (*record).missing}, {Unfinished, (*record).unfinished}, {Refused, (*record).refused},
-	{Stale, (*record).stale}, {Untold, (*record).untold},
+	{Stale, (*record).stale}, {Untold, (*record).untold}, {Untold, (*record).untoldBySync}, {Mixed, (*record).mixedUnderLock},
 }
 
 func (r *record) violations() (all []Violation) {
@@ -104,6 +104,23 @@ func (r *record) mixed() string {
 	return ""
 }
 
+// mixedUnderLock concerns two descriptors that each opened the file with O_TRUNC, and wrote it from its start.
+func (r *record) mixedUnderLock() string {
+	for _, s := range r.sightings() {
+		var machines []string
+		for _, o := range r.outputs {
+			fromStart := len(o.bytes) > 0 && o.bytes[0].kind == wrote && o.bytes[0].offset == 0
+			if s.whole && o.Verb == "trunc" && fromStart && s.hasSomeOf(o) && !slices.Contains(machines, o.machine()) {
+				machines = append(machines, o.machine())
+			}
+		}
+		if len(machines) > 1 {
+			return s.file.String()
+		}
+	}
+	return ""
+}
+
 // part leaves out Writers, each of whose saves is whole, and appenders, whose closes may be.
 func (r *record) part() string {
 	for _, s := range r.sightings() {
@@ -113,6 +130,9 @@ func (r *record) part() string {
 			}
 			if s.at < o.closed {
 				return fmt.Sprintf("%v, which %s has not closed", s.file, o.Actor)
+			}
+			if r.toldBySync(o) && o.emptying != nil && r.hadOnlyOutput(o) {
+				return fmt.Sprintf("%v, though %s may have given up", s.file, o.Actor)
 			}
 			if all := r.lasting(o); !s.hasAll(all) {
 				return fmt.Sprintf("%v, though %s wrote %s", s.file, o.Actor, tagsOf(all))
@@ -161,6 +181,21 @@ func (r *record) untold() string {
 	return ""
 }
 
+// untoldBySync concerns a sync that has succeeded, and has left its descriptor's last write out of a file in the tree.
+func (r *record) untoldBySync() string {
+	if r.happened(func(c outcome) bool { return c.Is("lock", "restore") || c.isRemoval() }) {
+		return ""
+	}
+	for i, c := range r.calls[min(1, len(r.calls)):] {
+		before := r.calls[i]
+		j := slices.IndexFunc(r.changes, func(b *change) bool { return b.made == before.at && b.kind == wrote })
+		if c.Verb == "sync" && c.err == nil && j >= 0 && before.through == c.through && c.through.onMount() && !c.tree.has(r.changes[j]) {
+			return fmt.Sprintf("the sync of %s", c.Actor)
+		}
+	}
+	return ""
+}
+
 func (r *record) scattered() string {
 	for _, o := range r.outputs {
 		all := r.lasting(o)
@@ -181,7 +216,7 @@ func (r *record) neverWhole() string {
 		shared := len(met) > 1 || slices.ContainsFunc(met, func(other *output) bool {
 			return other.began != other.opened || o.began != o.opened || !other.rewrite || !(o.displaces(other) || other.displaces(o))
 		})
-		if !o.rewrite || len(o.bytes) == 0 || shared || r.mayHaveSuspectHoles(o) || o.failed != never || r.lastMishap() != 0 {
+		if !o.rewrite || len(o.bytes) == 0 || shared || r.mayHaveSuspectHoles(o) || o.failed != never || r.lastMishap() != 0 || r.toldBySync(o) {
 			continue
 		}
 		all := r.lasting(o)
@@ -227,7 +262,7 @@ func (r *record) unfinished() string {
 	})
 	hasDeadLocker := r.lockerStaysInTrash("a") || r.lockerStaysInTrash("b")
 	for _, f := range []file{r.final, r.atOnce} {
-		if f.exists && !f.whole && (mishap == 0 || rewritten) && !(f.hasHole() && r.metWriter()) && !r.isAbandoned(f) && !hasDeadLocker {
+		if f.exists && !f.whole && (mishap == 0 || rewritten) && !r.mayBePart(f) && !r.isAbandoned(f) && !hasDeadLocker {
 			return f.String()
 		}
 	}
@@ -254,7 +289,8 @@ func (r *record) mayFail(c outcome) bool {
 	switch {
 	case wentToTrash(c.Call, c.err):
 		wroteAny := slices.ContainsFunc(r.changes, func(b *change) bool { return b.by.opening == c.through && b.kind == wrote })
-		return meanwhile("rm", "rmdir", "tidy") || ((wroteAny || c.through.failed < c.at) && r.emptiedElsewhere(c))
+		removed := c.Verb != "sync" && meanwhile("rm", "rmdir", "tidy")
+		return removed || ((wroteAny || c.through.failed < c.at) && r.emptiedElsewhere(c))
 	case c.Is(changeVerbs...) && errors.Is(c.err, syscall.ESTALE): // Another descriptor's lock has taken the mount on.
 		return r.emptiedElsewhere(c) && r.happened(func(lock outcome) bool {
 			return lock.Is("lock") && lock.machine() == c.machine() && lock.through != c.through && lock.at < c.at
@@ -276,7 +312,7 @@ func (r *record) mayFail(c outcome) bool {
 		})
 		return overlaps || meanwhile("rm", "rmdir", "tidy", "mv")
 	}
-	return errors.Is(c.err, syscall.EIO) && r.toldOfHoles(c)
+	return c.Is("flush", "close", "exit") && errors.Is(c.err, syscall.EIO) && !c.tree.whole && r.mayBePart(c.tree)
 }
 
 // stale concerns a mount that is not writing the file, and so has nothing of its own to show.

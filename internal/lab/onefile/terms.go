@@ -6,10 +6,8 @@ package onefile
 // first, as with a save that a timer may have made, a term leans to the side that demands less.
 
 import (
-	"errors"
 	"slices"
 	"strings"
-	"syscall"
 )
 
 func (o outcome) isRemoval() bool { return o.Is("rm", "rmdir", "tidy") && o.err == nil }
@@ -164,14 +162,63 @@ func (r *record) mayDisplaceWriter(x *output) bool {
 
 func (r *record) metWriter() bool { return slices.ContainsFunc(r.outputs, r.mayDisplaceWriter) }
 
-// mayHaveSuspectHoles reports whether an output may have displaced a live writer, and leaves an offset out.
+// mayHaveSuspectHoles reports whether an output may have displaced a live writer, and may lack that one's part.
 func (r *record) mayHaveSuspectHoles(o *output) bool {
-	return r.mayDisplaceWriter(o) && slices.ContainsFunc(r.ends(), func(f file) bool { return f.hasAll(r.lasting(o)) && f.hasHole() })
+	inherits := r.metWriter() && r.treeAt(o.began-1).bytes == "" // An empty file passes its marks on.
+	return (r.mayDisplaceWriter(o) || inherits) && slices.ContainsFunc(r.ends(), func(f file) bool {
+		return f.hasAll(r.lasting(o)) && (f.hasHole() || r.endsBeforeARank(f))
+	})
 }
 
-// toldOfHoles reports whether a call is a close that has found holes in a file which may have displaced a live writer.
-func (r *record) toldOfHoles(c outcome) bool {
-	return c.Is("flush", "close", "exit") && errors.Is(c.err, syscall.EIO) && c.tree.hasHole() && r.metWriter()
+// endsBeforeARank reports whether a mount has written beyond the end of a file, and not just after its own last byte.
+func (r *record) endsBeforeARank(f file) bool {
+	return slices.ContainsFunc(r.changes, func(b *change) bool {
+		if b.kind != wrote || !b.by.onMount() || b.offset < len(f.bytes) || f.bytes == "" {
+			return false
+		}
+		stands := func(own *change) bool {
+			return own.made < b.made && !slices.ContainsFunc(r.changes, func(c *change) bool {
+				return c.tag == 0 && c.offset <= own.offset && c.by.machine() == b.by.machine() && own.made < c.made && c.made < b.made
+			})
+		}
+		for offset := range b.offset {
+			if !slices.ContainsFunc(b.by.bytes, func(own *change) bool { return own.offset == offset && stands(own) }) {
+				return true
+			}
+		}
+		return false
+	})
+}
+
+// mayBePart reports whether the documents give a reason for a file to stay unfinished that all have closed.
+func (r *record) mayBePart(f file) bool {
+	lacksRank := r.metWriter() && (f.hasHole() || r.endsBeforeARank(f))
+	return lacksRank || slices.ContainsFunc(r.outputs, func(o *output) bool {
+		return o.onMount() && (r.crosses(o) || r.toldBySync(o)) && slices.ContainsFunc(o.bytes, func(b *change) bool {
+			return f.has(b) || r.happened(func(c outcome) bool { return c.at > b.made && c.tree.has(b) })
+		})
+	})
+}
+
+// crosses reports whether an output began with a lock, through a descriptor that had emptied the file before another did.
+func (r *record) crosses(o *output) bool {
+	lock := r.calls[o.began-1]
+	emptied := slices.ContainsFunc(r.changes, func(c *change) bool { return c.empties() && c.by.opening == o.opening && c.made < o.began })
+	return lock.Verb == "lock" && emptied && r.emptiedElsewhere(lock)
+}
+
+// toldBySync reports whether a sync has said that an output went to the trash.
+func (r *record) toldBySync(o *output) bool {
+	return r.happened(func(c outcome) bool {
+		return c.Verb == "sync" && c.through == o.opening && c.at > o.began && wentToTrash(c.Call, c.err)
+	})
+}
+
+// hadOnlyOutput reports whether a descriptor's mount has neither emptied the file again, nor locked it.
+func (r *record) hadOnlyOutput(o *output) bool {
+	return !slices.ContainsFunc(r.outputs, func(other *output) bool {
+		return other != o && other.machine() == o.machine() && other.began > o.opened
+	})
 }
 
 // lastFreshStart returns when the file last began anew: it was made, or was emptied.

@@ -4,6 +4,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -19,9 +20,13 @@ import (
 	"github.com/coppicefs/coppice/client"
 )
 
+// balanced is a delete through S3 whose requests go to the endpoints in turn, as behind a load balancer.
+const balanced = "S3, by each endpoint in turn"
+
 // deletes are the ways to delete a run file by file: through S3, or by a script on a mount.
 var deletes = []string{
 	"S3",
+	balanced,
 	`rm -r "$0"`,
 	`rm -r "$0"/*`,
 	`find "$0" -delete`,
@@ -76,6 +81,7 @@ func (w *sweeps) race(c *client.Client, rng *rand.Rand, root, kind string, files
 	if files == slowFiles {
 		mount = w.mounts[0] // It waits through the outage.
 	}
+	turn := rng.IntN(len(w.endpoints))
 	var ended atomic.Bool
 	deleted := make(chan struct{})
 	go func() {
@@ -83,6 +89,10 @@ func (w *sweeps) race(c *client.Client, rng *rand.Rand, root, kind string, files
 		defer ended.Store(true)
 		if kind == "S3" {
 			w.note("%s: a delete by prefix gave %v", root, w.deleteByPrefix(endpoint, root+"/run/"))
+			return
+		}
+		if kind == balanced {
+			w.note("%s: a balanced delete gave %v", root, w.deleteInTurn(root+"/run/", turn))
 			return
 		}
 		_, said, code := w.execute(nil, nil, "sh", "-c", kind, mount.dir+root+"/run")
@@ -112,6 +122,9 @@ func (w *sweeps) race(c *client.Client, rng *rand.Rand, root, kind string, files
 	if files == slowFiles && !slices.ContainsFunc(firsts, isEmptied) {
 		w.say("%s ended before it came to the arrival, so it proves nothing", kind)
 	}
+	if kind == balanced && files != slowFiles && w.now()-call > time.Minute {
+		return // A stopped endpoint may have made it pause for a minute, which ends a delete.
+	}
 	w.count("moves into a delete that was under way")
 	if _, err := c.Stat(w.ctx, to); client.Absent(err) {
 		w.violation("P11 a delete swallowed what had just moved in", "%s took %s", kind, to)
@@ -134,6 +147,44 @@ func (w *sweeps) deleteByPrefix(e *endpoint, dir string) error {
 		}
 	}
 	return nil
+}
+
+// deleteInTurn empties a directory level by level. If it is refused a key it makes a second pass, as rclone does.
+func (w *sweeps) deleteInTurn(dir string, turn int) error {
+	bucket, top := object(dir)
+	program := func(o *s3.Options) { o.AppID = dir } // So no other race's removals begin its delete.
+	send := func(request func(*endpoint) error) (err error) {
+		within(3*time.Minute, func() bool {
+			turn++
+			err = request(w.endpoints[turn%len(w.endpoints)])
+			return classify(err) != nothing && classify(err) != unknown || !w.going()
+		})
+		return err
+	}
+	var empty func(prefix *string) error
+	empty = func(prefix *string) error {
+		var listed *s3.ListObjectsV2Output
+		err := send(func(e *endpoint) (err error) {
+			listed, err = e.ListObjectsV2(w.ctx, &s3.ListObjectsV2Input{Bucket: bucket, Prefix: prefix, Delimiter: new("/")}, program)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		for _, each := range listed.Contents {
+			err = errors.Join(err, send(func(e *endpoint) error {
+				return second(e.DeleteObject(w.ctx, &s3.DeleteObjectInput{Bucket: bucket, Key: each.Key}, program))
+			}))
+		}
+		for _, below := range listed.CommonPrefixes {
+			err = errors.Join(err, empty(below.Prefix))
+		}
+		return err
+	}
+	if empty(top) == nil {
+		return nil
+	}
+	return empty(top)
 }
 
 // slowFiles take some minutes to delete, at the cadence of slowDeletes.

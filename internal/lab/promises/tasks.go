@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 	"syscall"
@@ -116,6 +117,7 @@ func (t *task) play(rng *rand.Rand) {
 	work, _ := filepath.Glob(t.local + "/spool/task-*")
 	if (killed || code == 7 || code == 8) && t.reached("ended") && len(work) == 1 {
 		call := t.now()
+		listed, _ := t.coppice(rng, nil, "run", "--spool", t.local+"/spool", "--list", "--json")
 		again := []string{"run", "--spool", t.local + "/spool", "--publish", work[0]}
 		_, err := t.coppice(rng, nil, again...)
 		if conflicts(err) && must(t.judge(t.ctx, t.c.View, false)) {
@@ -135,6 +137,9 @@ func (t *task) play(rng *rand.Rand) {
 		if rivalled && !beaten {
 			t.violation("P94 a task has removed another's file", "%s, by --publish", t.root)
 		}
+		if cutShort := regexp.MustCompile(`"state": ?"(running|killed|failed)"`).Match(listed); cutShort && !beaten {
+			t.accept()
+		}
 		t.published = must(t.judge(t.ctx, t.c.View, true))
 		if t.published == beaten {
 			t.violation("P94 a task's exit code is wrong", "%s: --publish gave %v, and published: %v", t.root, err, t.published)
@@ -145,6 +150,23 @@ func (t *task) play(rng *rand.Rand) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.ended = append(t.ended, t)
+}
+
+// accept finishes the files of a task that did not succeed. All that it wrote must be unfinished, and nothing else.
+func (t *task) accept() {
+	dir := t.root + "/a"
+	if t.moved > 0 {
+		dir = t.root + "/b"
+	}
+	for name, file := range t.after {
+		if file.Dir {
+			continue
+		}
+		if unfinished := must(t.c.Stat(t.ctx, dir+name)).GetUnfinished(); unfinished != (name != "/moved") {
+			t.violation("P37 a failed task's file has the wrong mark", "%s%s is unfinished: %v", dir, name, unfinished)
+		}
+		must(t.c.DeclareWhole(t.ctx, dir+name))
+	}
 }
 
 // moveHasExpired reports whether the directory was moved, and the last version before that has left the history.

@@ -4,7 +4,9 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/coppicefs/coppice/api"
@@ -21,7 +23,7 @@ var (
 		{5, (*racer).lookThenRemove}, {5, (*racer).guarded}, {4, (*racer).cross}, {6, (*racer).transact}, {1, (*racer).upload},
 		{14, (*racer).survey}, {4, (*racer).list}, {8, (*racer).stat}, {8, (*racer).read},
 	}
-	fullMix = slices.Concat(plainMix, mix{{4, writing((*racer).restore)}, {2, (*racer).salvage}, {8, (*racer).patch}})
+	fullMix = slices.Concat(plainMix, mix{{4, writing((*racer).restore)}, {2, (*racer).salvage}, {8, (*racer).patch}, {3, (*racer).nameDirectory}})
 	wideMix = mix{
 		{110, (*racer).produce}, {6, (*racer).extend}, {12, (*racer).publish}, {6, writing((*racer).replace)},
 		{6, writing((*racer).remove)}, {2, writing((*racer).move)}, {4, writing((*racer).update)}, {2, (*racer).guarded},
@@ -278,6 +280,22 @@ func (c *racer) look(ctx context.Context, read func(context.Context, history.At)
 		at.Number = c.earlier()
 	}
 	return c.note(read(ctx, at))
+}
+
+// nameDirectory names a directory that others may be removing or moving, and looks for it under that name.
+func (c *racer) nameDirectory(ctx context.Context) {
+	name, dir := fmt.Sprint(c.round.name, "-dir-", c.round.tags.Add(1)), c.dir()
+	if c.chance(2) { // Left to chance, the two would hardly ever share a commit.
+		rival := &racer{Client: c.round.history.Client(c.SDK), round: c.round, Rand: rand.New(rand.NewPCG(c.Uint64(), 0))}
+		var removal sync.WaitGroup
+		defer removal.Wait()
+		removal.Go(func() { rival.write(ctx, remove(&api.Remove{Path: dir, Recursive: true, Force: true})) })
+	}
+	if c.write(ctx, &api.Op{Op: &api.Op_NameVersion{NameVersion: &api.NameVersion{Name: name, Path: dir}}}).Code != api.Code_OK {
+		return
+	}
+	insist(ctx, func() *history.Record { return c.Stat(ctx, history.At{Name: name}, dir) })
+	c.write(ctx, &api.Op{Op: &api.Op_ReleaseVersion{ReleaseVersion: &api.ReleaseVersion{Name: name}}})
 }
 
 func (c *racer) survey(ctx context.Context) { c.learn(c.look(ctx, c.listAll)) }

@@ -206,7 +206,8 @@ func (s *confinement) work(ctx context.Context, d dice) {
 	case 9:
 		tx.Patch(&api.Patch{Path: pick(d, private(), public()), Save: &api.Save{Writer: d.Uint64(), Number: 1}})
 	case 10:
-		_ = s.others.NewLock(client.Flock).Acquire(ctx, pick(d, private(), public()), client.LockOptions{})
+		holder := s.others.Fork() // It is fenced if the file is removed.
+		_ = holder.NewLock(client.Flock).Acquire(ctx, pick(d, private(), public()), client.LockOptions{})
 	case 11:
 		tx.NameVersion(fmt.Sprint("v", d.IntN(4)), 0)
 	case 12:

@@ -103,7 +103,10 @@ func (r *race) removeAgainstMove() error {
 	removing, moving := r.together(
 		func() error { return os.RemoveAll(r.analyst("run")) },
 		func() error { return rename(r.worker("new"), r.worker("run/new")) })
-	if removing != nil && !errors.Is(removing, syscall.ENOTEMPTY) {
+	// To the mount, the removals that one thread makes in all rounds are one delete, which may have begun before the move.
+	call, _ := errors.AsType[*os.PathError](removing)
+	spared := moving == nil && errors.Is(removing, syscall.EBUSY) && call != nil && call.Path == r.analyst("run/new")
+	if removing != nil && !spared && !errors.Is(removing, syscall.ENOTEMPTY) {
 		return removing
 	}
 	want := "run/new"
@@ -115,6 +118,9 @@ func (r *race) removeAgainstMove() error {
 	names, err := r.tree()
 	if err != nil || slices.Contains(names, want) {
 		return err
+	}
+	if spared {
+		return fmt.Errorf("the removal of the arrival was refused, and yet left %q", names)
 	}
 	_, err = r.Client.FindTrash(r.ctx, r.dir+"/"+want)
 	if errors.Is(err, client.ErrNotFound) && time.Since(began) >= r.Trash {

@@ -4,7 +4,9 @@ package twins
 
 import (
 	"bytes"
+	"errors"
 	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -24,12 +26,16 @@ func (w *world) writeAfterCut(s *site) {
 	displaced, before, err := w.sdk.WithUnfinished().ReadFile(w.t.Context(), file.path)
 	w.check(err)
 	c := w.someBytes([...]string{descriptor: "write", childProcess: "exit"}[h.kind], h)
+	if offset := [...]int{descriptor: c.Offset, childProcess: h.position}[h.kind]; h.replaced && offset > 0 {
+		file.displacing, file.deadName = true, true // It may be a rank, whose part the file lacks.
+	}
 	w.do(s, c)
 	refused := w.last.Errno == unix.ESTALE
 	w.changed(h, c)
 	told := h.kind == childProcess && w.last.Text != "<nil>"
 	if h.kind == descriptor {
 		w.save(h)
+		told = w.last.Errno == unix.ESTALE
 	} else {
 		w.holders = filter(w.holders, func(other *holder) bool { return other != h })
 	}
@@ -54,7 +60,13 @@ func (w *world) writeAfterCut(s *site) {
 	case !w.trashedSince(before.Version, h.ownFiles()):
 		w.wrong("the trash lacks what %v makes of any file that its writer had", c)
 	}
-	_, err = w.removeAndFetch(file.path)
+	// A killed mount counts as a live writer until its lease has lapsed.
+	for deadline := time.Now().Add(stuck); ; time.Sleep(100 * time.Millisecond) {
+		_, err = w.removeAndFetch(file.path)
+		if !errors.Is(err, client.ErrBusy) || !file.killedWriter || time.Now().After(deadline) {
+			break
+		}
+	}
 	w.check(err)
 }
 

@@ -134,6 +134,7 @@ func (w *world) crash(s *site) {
 	s.halt()
 	for _, h := range filter(w.holders, here) {
 		h.file.deadName = h.file.deadName || h.writes()
+		h.file.killedWriter = h.file.killedWriter || h.writes()
 		h.file.deadLock = h.file.deadLock || h.file.lockers[s]
 		if h.named && h.file.path != "" {
 			w.inspect(h.file)

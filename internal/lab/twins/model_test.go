@@ -30,7 +30,8 @@ type entry struct {
 	firstUnsaved int            // So many of those are known to have been saved.
 	displacing   bool           // It has been emptied while another mount may have been writing it.
 	deadLock     bool           // A killed mount may still hold one.
-	deadName     bool           // A killed mount, or a hole while it was displacing, may have left it unfinished.
+	killedWriter bool           // A mount was killed while it had the file open for writing.
+	deadName     bool           // A killed mount, a mix, or a gap while it was displacing, may have left it unfinished.
 }
 
 // state is what a change has left of a file.
@@ -64,6 +65,13 @@ type description struct {
 	edited     bool // Something has been written through it at an offset.
 	replaced   bool // A holder that it does not share its buffer with has emptied its file.
 	locker     bool // A lock has been asked for through it.
+	emptier    bool // It has emptied its file with no lock.
+}
+
+// crosses reports whether a lock may have taken an emptier on to another's content. Its next change then empties the
+// file again, or may leave it unfinished.
+func (d *description) crosses() bool {
+	return d.emptier && d.replaced && d.locker && d.flags&unix.O_APPEND == 0
 }
 
 func (d *description) writes() bool { return d.flags&unix.O_ACCMODE != unix.O_RDONLY }
@@ -175,7 +183,12 @@ func (w *world) changed(writer *holder, c call) {
 	}
 	file.unsaved = append(file.unsaved, writer)
 	writer.edited = writer.edited || (!cut && writer.flags&unix.O_APPEND == 0)
-	if cut && c.Size == 0 {
+	switch {
+	case cut && c.Size == 0:
+		writer.emptier = writer.emptier || !writer.locker
+		w.emptied(writer)
+	case writer.crosses():
+		cut, file.deadName = true, true
 		w.emptied(writer)
 	}
 	if file.path != "" {
@@ -200,12 +213,17 @@ func (w *world) changed(writer *holder, c call) {
 // emptied notes that a holder has taken its file from those who do not share its buffer.
 func (w *world) emptied(writer *holder) {
 	file := writer.file
-	stillOpen := file.displacing && len(w.holdersOf(file, (*holder).writes)) > 0
+	var former []byte
+	if len(file.past) > 0 {
+		former = file.past[len(file.past)-1].bytes
+	}
+	stillOpen := file.displacing && (len(w.holdersOf(file, (*holder).writes)) > 0 || len(former) == 0)
 	file.displacing = stillOpen || file.deadName || slices.ContainsFunc(file.past, func(s state) bool { return s.by.site != writer.site && s.by.kind == mapping })
 	for _, h := range w.holdersOf(file, func(h *holder) bool { return h.site != writer.site || h.cut || writer.parted }) {
 		h.replaced = h.replaced || h.description != writer.description
 		file.displacing = file.displacing || (h.writes() && h.site != writer.site)
 	}
+	file.deadName = file.deadName || (file.displacing && slices.Contains(former, 0)) // That may have been a rank's part.
 }
 
 // saved notes a sync through a holder or, if mappings is false, a close.

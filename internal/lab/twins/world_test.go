@@ -217,10 +217,13 @@ func (w *world) excused(s *site, c call, e *entry, got, want result) bool {
 		h := w.holders[i]
 		return h.replaced && h.cut && got.Errno == unix.ESTALE && h.file.lockers[s]
 	}
+	if i := w.indexOf(c.Slot); i >= 0 && (c.Op == "fsync" || c.Op == "msync") {
+		return w.holders[i].mayHaveLost() && got.Errno == unix.ESTALE
+	}
 	if i := w.indexOf(c.Slot); i >= 0 && (c.Op == "close" || c.Op == "exit") {
 		h := w.holders[i]
-		lost := h.replaced && (h.edited || h.kind != descriptor || h.file.isMapped())
-		holes := h.file.displacing && h.file.deadName
+		lost := h.mayHaveLost()
+		holes := (h.file.displacing && h.file.deadName) || h.crosses()
 		if h.writes() && ((lost && got.Errno == unix.ESTALE) || (holes && got.Errno == unix.EIO) || ((lost || holes) && c.Op == "exit")) {
 			return true
 		}
@@ -228,6 +231,11 @@ func (w *world) excused(s *site, c call, e *entry, got, want result) bool {
 		return h.writes() && h.file.path == "" && h.file.remover != s && (got.Errno == unix.ESTALE || c.Op == "exit")
 	}
 	return false
+}
+
+// mayHaveLost reports whether another's emptying may have sent what h has written to the trash.
+func (h *holder) mayHaveLost() bool {
+	return h.replaced && (h.edited || h.kind != descriptor || h.file.isMapped())
 }
 
 func (w *world) checkInode(e *entry, inode uint64) {

@@ -44,13 +44,13 @@ func (c *Copier) showRead(ctx context.Context, id string) {
 	}
 }
 
-// signs returns the keys under a prefix that still count, by the store's clock.
-func (p *pruner) signs(ctx context.Context, prefix string) (keys []string, err error) {
+// signs returns the keys under a prefix that still count at a time of the store's clock.
+func (p *pruner) signs(ctx context.Context, prefix string, now time.Time) (keys []string, err error) {
 	for object, err := range patient(p.store).List(ctx, prefix, "") {
 		if err != nil {
 			return nil, err
 		}
-		if p.cutoff.Sub(object.Modified) < aliveFor {
+		if now.Sub(object.Modified) < aliveFor {
 			keys = append(keys, object.Key)
 		}
 	}
@@ -59,7 +59,13 @@ func (p *pruner) signs(ctx context.Context, prefix string) (keys []string, err e
 
 // wantNoneAlive returns errPutOff if an unfinished backup has lately shown that it is alive.
 func (p *pruner) wantNoneAlive(ctx context.Context) error {
-	signs, err := p.signs(ctx, begunPrefix)
+	// The newest manifest would be no clock: in a full place it stays, and a dead backup's sign would count for good.
+	now := p.cutoff
+	marker, err := patient(p.store).Head(ctx, p.marker)
+	if err == nil {
+		now = marker.Modified
+	}
+	signs, err := p.signs(ctx, begunPrefix, now)
 	if slices.ContainsFunc(signs, p.isUnfinished) {
 		return errPutOff
 	}
@@ -68,7 +74,7 @@ func (p *pruner) wantNoneAlive(ctx context.Context) error {
 
 // keepThoseRead adds the backups that are being read to those that stay.
 func (p *pruner) keepThoseRead(ctx context.Context) error {
-	signs, err := p.signs(ctx, readPrefix)
+	signs, err := p.signs(ctx, readPrefix, p.cutoff)
 	if err != nil {
 		return err
 	}

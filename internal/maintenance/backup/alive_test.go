@@ -16,6 +16,7 @@ import (
 	. "github.com/coppicefs/coppice/internal/engine/commit/committest"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
+	"github.com/coppicefs/coppice/internal/lab/known"
 	"github.com/coppicefs/coppice/internal/maintenance/backup"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
@@ -110,6 +111,25 @@ func TestAFollowerKeepsABackupWhileItIsRead(t *testing.T) {
 	})
 }
 
+func TestAFollowerKeepsABackupForAReaderThatMayNotWrite(t *testing.T) {
+	known.Bug(t)
+	synctest.Test(t, func(t *testing.T) {
+		w, vault := start(t, hostile(), commitlog.NewRoot()), objstore.Retry(fakestore.NewInProcess(fakestore.Calm(), 1))
+		w.fill("/a")
+		ctx, stop := context.WithCancel(t.Context())
+		var following sync.WaitGroup
+		defer following.Wait()
+		defer stop()
+		following.Go(func() { _ = w.follower(vault).Run(ctx) })
+		Pass(10 * time.Minute)
+		copier := backup.NewCopier(heldReader{vault, func() {}}, nil)
+		m, err := copier.Choose(ctx, "")
+		w.must(err)
+		Pass(time.Hour)
+		w.must(copier.WantKept(ctx, m))
+	})
+}
+
 // heldReader may not write, and calls hold before it gives a chunk.
 type heldReader struct {
 	objstore.Store
@@ -176,4 +196,201 @@ func (w *world) follower(vault objstore.Store) backup.Follower {
 		return err
 	}
 	return f
+}
+
+func TestARestoreThatWasCutShortGoesOnWithANewerBackup(t *testing.T) {
+	for _, c := range []struct {
+		name                       string
+		acceptedLoss, used, withID bool
+	}{
+		{name: "it goes on"},
+		{name: "unless it may have copied flaws", acceptedLoss: true},
+		{name: "unless servers have used the place", used: true},
+		{name: "unless a backup is asked for", withID: true},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				w, vault, store := start(t, hostile(), commitlog.NewRoot()), hostile(), hostile()
+				w.fill("/a")
+				first, _, err := w.take(vault)
+				w.must(err)
+				earlier := backup.NewCopier(vault, store)
+				earlier.AcceptLoss = c.acceptedLoss
+				_, root, err := earlier.RestoreKept(t.Context(), first, true) // It is cut short before servers get the root.
+				w.must(err)
+				if c.used {
+					start(t, store, root).Do("mkdir /used")
+				}
+				w.fill("/b")
+				Checkpoint()
+				second, _, err := w.take(vault)
+				w.must(err)
+				_, err = w.prune(vault, 1)
+				w.must(err)
+
+				copier := backup.NewCopier(vault, store)
+				_, again, err := copier.RestoreKept(t.Context(), second, !c.withID)
+				if c.acceptedLoss || c.used || c.withID {
+					if !errors.Is(err, api.Code_EXISTS) {
+						t.Errorf("the restore gives %v", err)
+					}
+					return
+				}
+				w.must(err)
+				Pass(time.Minute)
+				if copier.Skipped.Load() == 0 || has(t, store, root.Tree.Pack(root.Head.Pack())) {
+					t.Errorf("it has skipped %d objects, or left the other's last commit", copier.Skipped.Load())
+				}
+				start(t, store, again).wantSound(w.Paths())
+			})
+		})
+	}
+}
+
+// followUntilPruned runs a follower until a prune has ended, or for some hours.
+func (w *world) followUntilPruned(f backup.Follower, after time.Duration) {
+	ctx, stop := context.WithTimeout(w.t.Context(), after+2*time.Hour)
+	defer stop()
+	began := time.Now()
+	f.Pruned = func(_ *backup.Pruned, err error) {
+		w.t.Log("a prune gives", err)
+		if err == nil && time.Since(began) > after {
+			stop()
+		}
+	}
+	if err := f.Run(ctx); !errors.Is(err, context.Canceled) {
+		w.t.Fatalf("no prune has succeeded: %v", err)
+	}
+}
+
+// full takes long to refuse a pack, so that the backup shows that it is alive.
+type full struct{ objstore.Store }
+
+func (s full) Put(ctx context.Context, key string, data []byte) error {
+	if strings.HasPrefix(key, "packs/") {
+		retry.Sleep(ctx, 5*time.Minute)
+	}
+	return limited(s).Put(ctx, key, data)
+}
+
+func TestARestoreNeverHarmsOneThatWasOnlySlow(t *testing.T) {
+	for name, firstHasEnded := range map[string]bool{"the first is copying": false, "the first has yet to start the servers": true} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				w, vault, store := start(t, hostile(), commitlog.NewRoot()), hostile(), hostile()
+				w.fill("/a")
+				first, _, err := w.take(vault)
+				w.must(err)
+				paths := w.Paths()
+				w.fill("/b")
+				Checkpoint()
+				second, _, err := w.take(vault)
+				w.must(err)
+
+				// begin returns once a restore is copying. What it returns lets that end.
+				begin := func(m *backup.Manifest) (end func() (commitlog.Root, error)) {
+					held, resumed, ended := make(chan struct{}), make(chan struct{}), make(chan error)
+					tell := sync.OnceFunc(func() { close(held) })
+					var root commitlog.Root
+					go func() {
+						var err error
+						_, root, err = backup.NewCopier(heldReader{vault, func() { tell(); <-resumed }}, store).RestoreKept(t.Context(), m, true)
+						ended <- err
+					}()
+					<-held
+					return func() (commitlog.Root, error) {
+						Pass(time.Minute)
+						close(resumed)
+						err := <-ended
+						return root, err
+					}
+				}
+				endFirst := begin(first)
+				if !firstHasEnded {
+					endSecond := begin(second)
+					if _, err := endFirst(); !errors.Is(err, api.Code_EXISTS) {
+						t.Errorf("the restore that was taken over gives %v", err)
+					}
+					root, err := endSecond()
+					w.must(err)
+					start(t, store, root).wantSound(w.Paths())
+					return
+				}
+				root, err := endFirst()
+				w.must(err)
+				endSecond := begin(second)
+				live := start(t, store, root)
+				live.wantSound(paths)
+				if _, err := endSecond(); !errors.Is(err, api.Code_EXISTS) {
+					t.Errorf("the restore into a live tree gives %v", err)
+				}
+				Pass(time.Minute)
+				rival, err := commitlog.DecodeRoot(second.Root)
+				w.must(err)
+				if !has(t, store, root.Tree.Pack(root.Head.Pack())) || has(t, store, backup.RestoredMarker(root.Tree, rival.Head.Epoch.Nonce)) {
+					t.Error("it has deleted the tree's first commit, or left a marker that stops a recovery")
+				}
+				live.wantSound(paths)
+			})
+		})
+	}
+}
+
+func TestAFollowerThatStartsInAFullPlacePrunesIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, vault := start(t, hostile(), commitlog.NewRoot()), hostile()
+		f := w.follower(vault)
+		f.Settle = backup.DefaultSettle
+		for range 6 {
+			w.must(f.Take(t.Context(), vault))
+		}
+		take := f.Take
+		w.fill("/more")
+		Checkpoint()
+		if take(t.Context(), full{vault}) == nil { // This was an earlier follower's last.
+			t.Error("a backup has found room")
+		}
+		f.Take = func(ctx context.Context, to objstore.Store) error {
+			if take(ctx, full{to}) == nil {
+				t.Error("a backup has found room")
+			}
+			return nil
+		}
+		w.followUntilPruned(f, 0)
+		left, err := backup.List(t.Context(), vault)
+		w.must(err)
+		if len(left) > 3 {
+			t.Errorf("%d backups are left", len(left))
+		}
+		restored := w.restore(vault, "")
+		restored.wantSound(restored.Paths())
+	})
+}
+
+func TestAFollowerKeepsHourlyBackupsOfADamagedTree(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, vault := start(t, hostile(), commitlog.NewRoot()), hostile()
+		w.must(w.Store.Delete(t.Context(), w.fill("/a")))
+		f := w.follower(vault)
+		f.Pause, f.Settle = 10*time.Minute, backup.DefaultSettle
+		f.Take = func(ctx context.Context, to objstore.Store) error {
+			w.Do("mkdir /%d", time.Now().Unix())
+			copier := backup.NewCopier(w.Store, to)
+			copier.Settle, copier.Followed = f.Settle, true
+			if _, err := copier.Take(ctx, w.Register.Root(), func(*api.Damage) {}); ctx.Err() == nil && !errors.Is(err, api.Code_CORRUPT) {
+				t.Errorf("a backup gives %v", err)
+			}
+			return nil
+		}
+		w.followUntilPruned(f, 5*time.Hour)
+		left, err := backup.List(t.Context(), vault)
+		w.must(err)
+		hours := map[int64]bool{}
+		for _, m := range left {
+			hours[m.TimeMs/time.Hour.Milliseconds()] = true
+		}
+		if len(hours) < 5 || len(left) > 15 {
+			t.Errorf("%d backups are left, of %d hours", len(left), len(hours))
+		}
+	})
 }

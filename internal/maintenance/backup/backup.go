@@ -198,10 +198,15 @@ func (s withObject) Get(ctx context.Context, key string, r objstore.Range) ([]by
 }
 
 // Choose opens the backup to restore, as openAny does, once the listing must show one that has only just finished.
+// It returns once the store must show all that backup's objects, so one that is missing then is lost.
 // Until ctx ends, it asks a follower to keep that backup.
 func (c *Copier) Choose(ctx context.Context, id string) (*Manifest, error) {
-	if err := c.settle(ctx); err != nil {
+	settled, err := finishedIDs(ctx, c.from)
+	if err != nil {
 		return nil, err
+	}
+	if !retry.Sleep(ctx, c.Settle) {
+		return nil, ctx.Err()
 	}
 	m, err := openAny(ctx, c.from, id)
 	if id != "" && errors.Is(err, api.Code_CORRUPT) {
@@ -210,10 +215,16 @@ func (c *Copier) Choose(ctx context.Context, id string) (*Manifest, error) {
 			return nil, api.Errorf(api.Code_NOT_FOUND, "", "no backup there has the ID %q", id)
 		}
 	}
-	if err == nil && m.Followed {
+	if err != nil {
+		return nil, err
+	}
+	if m.Followed {
 		go c.showRead(ctx, m.ID)
 	}
-	return m, err
+	if !slices.Contains(settled, m.ID) && !retry.Sleep(ctx, c.Settle) {
+		return nil, ctx.Err()
+	}
+	return m, nil
 }
 
 // Restore copies the objects of one backup, and returns the root for a new register.
@@ -244,7 +255,10 @@ func (c *Copier) Restore(ctx context.Context, m *Manifest) (commitlog.Root, erro
 			return commitlog.Root{}, err
 		}
 	}
-	if err := c.dropEarlierClaims(ctx); err != nil {
+	if err := c.dropEarlierClaims(ctx, root); err != nil {
+		return commitlog.Root{}, err
+	}
+	if err := c.wantNotTakenOver(ctx); err != nil {
 		return commitlog.Root{}, err
 	}
 	return c.resume(ctx, root)

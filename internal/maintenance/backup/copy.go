@@ -60,6 +60,7 @@ type Copier struct {
 	// Lost is told of each object that a restore finds missing or damaged in the backup. The restore goes on if it returns nil.
 	Lost func(error) error
 	// AcceptLoss lets a repair take a missing pack for lost, and write what the backups have of it in its place.
+	// A restore whose Lost accepts losses must have it too.
 	AcceptLoss bool
 
 	made     time.Time
@@ -68,6 +69,7 @@ type Copier struct {
 	backups  []*opened       // A repair has looked into these, the newest first.
 	doubts   doubts          // They are those of the last check of RepairAll.
 	claimed  map[string]bool // Restores may have stored these markers and commits. It is true for those of the last.
+	movesOn  bool            // A restore may go on from what that of another backup has copied.
 	// onPack, if set, is given the hash of each pack before that is stored under its own key. An error keeps it from being stored.
 	onPack func(ctx context.Context, key string, sum block.Hash) error
 }

@@ -49,7 +49,9 @@ func (f Follower) Run(ctx context.Context) error {
 	var pruning sync.WaitGroup
 	defer pruning.Wait()
 	defer cancel()
-	s := &sharedPlace{seed: maphash.MakeSeed(), lingers: deleteWithin + f.Settle, deleted: map[uint64]time.Time{}}
+	s := &sharedPlace{
+		seed: maphash.MakeSeed(), lingers: deleteWithin + f.Settle, deleted: map[uint64]time.Time{}, signs: map[string]time.Time{},
+	}
 	for thinned := time.Now(); retry.Sleep(ctx, f.Pause); {
 		if err := f.Take(ctx, backupView{f.Store, s}); err != nil {
 			return cmp.Or(ctx.Err(), err)
@@ -57,6 +59,7 @@ func (f Follower) Run(ctx context.Context) error {
 		if time.Since(thinned) < thinEvery {
 			continue
 		}
+		s.findNewest(ctx, f.Store)
 		base, begun := s.beginPrune()
 		if !begun {
 			continue
@@ -75,7 +78,7 @@ func (f Follower) Run(ctx context.Context) error {
 }
 
 // choose keeps every backup that no follower took, the newest two that one did, and the newest sound one.
-// It also keeps the first sound one of each hour for a day, and of each day for KeepDays.
+// It also keeps the first, and the first sound one, of each hour for a day, and of each day for KeepDays.
 // And it keeps those that the next backups may build on, from the one at or before base, which is a manifest's key.
 // Another follower may have taken the newest two.
 func (f Follower) choose(all []*Manifest, base string) []*Manifest {
@@ -88,17 +91,23 @@ func (f Follower) choose(all []*Manifest, base string) []*Manifest {
 		}
 	}
 	for period, count := range map[int64]int{time.Hour.Milliseconds(): 24, day.Milliseconds(): f.KeepDays} {
-		next := all[len(all)-1].TimeMs/period - int64(count)
-		for _, m := range sound {
-			if m.TimeMs/period >= next {
-				kept = append(kept, m)
-				next = m.TimeMs/period + 1
-			}
-		}
+		from := all[len(all)-1].TimeMs/period - int64(count)
+		kept = slices.Concat(kept, firstOfEach(sound, period, from), firstOfEach(followed, period, from))
 	}
 	return slices.DeleteFunc(slices.Clone(all), func(m *Manifest) bool {
 		return m.Followed && !slices.Contains(kept, m)
 	})
+}
+
+// firstOfEach returns the first backup of each period of so many milliseconds, from the period with a number on.
+func firstOfEach(backups []*Manifest, period, from int64) (firsts []*Manifest) {
+	for _, m := range backups {
+		if m.TimeMs/period >= from {
+			firsts = append(firsts, m)
+			from = m.TimeMs/period + 1
+		}
+	}
+	return firsts
 }
 
 // sharedPlace is what the two views share. Keys are held as hashes: a collision only spares an object, or delays one.
@@ -110,8 +119,9 @@ type sharedPlace struct {
 	claimed map[uint64]bool      // It is nil while no prune is under way.
 	deleted map[uint64]time.Time // It says when each delete was begun.
 	tidied  time.Time
-	newest  string   // This is the key of the last manifest that the follower has stored.
-	markers []string // These are the markers of the last prune, unless that has failed.
+	newest  string               // This is the key of the last manifest that the follower has stored, or else found.
+	signs   map[string]time.Time // It says when the follower's own backups last wrote each marker or sign of life.
+	markers []string             // These are the markers of the last prune, unless that has failed.
 }
 
 // maxClaims bounds the memory of the claims. Beyond it, the prune fails.
@@ -119,6 +129,19 @@ const maxClaims = 1 << 22
 
 func (s *sharedPlace) hashOf(key string) uint64 {
 	return maphash.String(s.seed, strings.TrimPrefix(key, sumPrefix))
+}
+
+// findNewest gives a follower that has finished no backup yet the one that it builds on. The place may be too full for
+// another until it has been pruned. It must not be called during a backup.
+func (s *sharedPlace) findNewest(ctx context.Context, store objstore.Store) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.newest != "" {
+		return
+	}
+	if ids, err := finishedIDs(ctx, store); err == nil && len(ids) > 0 {
+		s.newest = manifestPrefix + ids[len(ids)-1]
+	}
 }
 
 func (s *sharedPlace) beginPrune() (newest string, begun bool) {
@@ -138,6 +161,30 @@ func (s *sharedPlace) endPrune(err error) {
 	s.claimed = nil
 	if err != nil {
 		s.markers = nil
+	}
+}
+
+// noteSign remembers a sign for longer than it can count.
+func (s *sharedPlace) noteSign(key string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	maps.DeleteFunc(s.signs, func(_ string, at time.Time) bool { return time.Since(at) > 2*aliveFor })
+	s.signs[key] = time.Now()
+}
+
+// withOwnSignsExpired returns a listing in which the follower's backups that have failed do not put its prune off.
+func (s *sharedPlace) withOwnSignsExpired(all listing) listing {
+	return func(yield func(objstore.Object, error) bool) {
+		for object, err := range all {
+			s.mu.Lock()
+			if _, own := s.signs[object.Key]; own {
+				object.Modified = object.Modified.Add(-day)
+			}
+			s.mu.Unlock()
+			if !yield(object, err) {
+				return
+			}
+		}
 	}
 }
 
@@ -204,6 +251,9 @@ func (v backupView) Put(ctx context.Context, key string, data []byte) error {
 	if err := v.shared.claim(ctx, key); err != nil {
 		return err
 	}
+	if strings.HasPrefix(key, begunPrefix) {
+		v.shared.noteSign(key)
+	}
 	err := v.Store.Put(ctx, key, data)
 	if err == nil && strings.HasPrefix(key, manifestPrefix) {
 		v.shared.mu.Lock()
@@ -253,7 +303,7 @@ func (v pruneView) Delete(ctx context.Context, keys ...string) error {
 }
 
 func (v pruneView) List(ctx context.Context, prefix, after string) listing {
-	return v.shared.without(v.Store.List(ctx, prefix, after), func(key string) (bool, error) {
+	return v.shared.without(v.shared.withOwnSignsExpired(v.Store.List(ctx, prefix, after)), func(key string) (bool, error) {
 		if len(v.shared.claimed) == maxClaims {
 			return false, errOvertaken
 		}

@@ -47,18 +47,18 @@ func (t *taking) Packs(ctx context.Context) (some []string, all bool, err error)
 	return some, false, g.Wait()
 }
 
-// changedPacks compares the catalog with the base's, and returns keys of catalog.Packs, in order.
+// changedPacks compares catalog.Packs with the base's, and returns keys of it, in order.
 func (t *taking) changedPacks(ctx context.Context) (added, removed []string, err error) {
 	both := catalog.Open(t.bothCatalogs(ctx), catalog.Tree{}).Reader
-	for differ := both.Diff(t.base.catalog.Tree, t.catalog.Tree); ; {
+	for differ := both.DiffPrefix(t.base.catalog.Tree, t.catalog.Tree, catalog.Packs.Key("")); ; {
 		pair, more, err := differ.Next()
 		if !more {
 			return added, removed, err
 		}
-		switch name, isPack := strings.CutPrefix(pair.Key, catalog.Packs.Key("")); {
-		case isPack && pair.Before.Value == "":
+		switch name := strings.TrimPrefix(pair.Key, catalog.Packs.Key("")); {
+		case pair.Before.Value == "":
 			added = append(added, strings.Clone(name))
-		case isPack && pair.After.Value == "":
+		case pair.After.Value == "":
 			removed = append(removed, strings.Clone(name))
 		}
 	}

@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
@@ -79,6 +81,7 @@ func (c *Copier) wantOwnBackups(ctx context.Context, m *Manifest) error {
 
 // claimForRestore marks the destination as that of one backup, if it is empty but for an earlier try at the same restore.
 // Any other commits would be collected by the new cluster, or be taken for its own by a recovery.
+// A restore that may move on also takes over from one of another backup of the same tree, which was cut short.
 func (c *Copier) claimForRestore(ctx context.Context, m *Manifest, root commitlog.Root) error {
 	if err := WantNoBackups(ctx, c.to); err != nil {
 		return err
@@ -100,12 +103,17 @@ func (c *Copier) claimForRestore(ctx context.Context, m *Manifest, root commitlo
 	if err := c.settle(ctx); err != nil {
 		return err
 	}
+	text := c.restoredText(m, root)
+	takesOver, err := c.canTakeOver(ctx, m.Tree, text)
+	if err != nil {
+		return err
+	}
 	for _, prefix := range []string{restoredPrefix, block.AllLogs} {
 		key, err := c.stranger(ctx, prefix, func(key string) bool {
-			id, isPack := m.Tree.ParsePack(key)
-			epoch := commitlog.IDOf(id).Epoch
-			_, claimed := ours[key]
-			return claimed || (isPack && epoch.StartsEra() && epoch.Era() == root.Epoch.Era()+1)
+			if !c.hasClaimed(key) && (resumes(root, key) || takesOver && isLeftByRestore(root, key)) {
+				ours[key] = !takesOver
+			}
+			return c.hasClaimed(key)
 		})
 		if err != nil {
 			return err
@@ -114,12 +122,94 @@ func (c *Copier) claimForRestore(ctx context.Context, m *Manifest, root commitlo
 			return api.Errorf(api.Code_EXISTS, "", "--store is not empty: %s is of a tree, or of the restore of another backup: choose another place", key)
 		}
 	}
-	return put(ctx, c.to, marker, []byte("A backup of a Coppice tree was restored here.\n"))
+	if _, marked, err := head(ctx, c.to, marker); err != nil || marked && text != restoredPlainly {
+		return err // An earlier try may have copied flawed packs, and its marker must go on saying so.
+	}
+	return put(ctx, c.to, marker, []byte(text))
+}
+
+// restoredPlainly is the marker of a restore that no other may take over. Earlier releases wrote only this one.
+const restoredPlainly = "A backup of a Coppice tree was restored here.\n"
+
+// restoredText returns what a restore's marker says. It is the same for all that may take over from each other.
+// One that may copy a flawed pack is not among those, since that would pass for the next backup's sound one.
+func (c *Copier) restoredText(m *Manifest, root commitlog.Root) string {
+	if m.Damaged > 0 || c.AcceptLoss {
+		return restoredPlainly
+	}
+	return fmt.Sprintf("%sIt is of era %d, from %016x, %016x.\n", restoredPlainly, root.Epoch.Era(), m.RestoredFrom, m.RestoreID)
+}
+
+// canTakeOver reports whether the destination has markers of restores, and all of them say the same as this one's.
+func (c *Copier) canTakeOver(ctx context.Context, tree block.Layout, text string) (marked bool, _ error) {
+	if !c.movesOn || text == restoredPlainly {
+		return false, nil
+	}
+	for object, err := range patient(c.to).List(ctx, RestoredPrefix(tree), "") {
+		if err != nil {
+			return false, err
+		}
+		said, err := whole(ctx, c.to, object.Key)
+		if err != nil || said != nil && string(said) != text {
+			return false, err
+		}
+		marked = marked || said != nil
+	}
+	return marked, nil
+}
+
+// resumes reports whether a key is that of a commit with which a restore from the era of root ends.
+func resumes(root commitlog.Root, key string) bool {
+	id, isPack := root.Tree.ParsePack(key)
+	epoch := commitlog.IDOf(id).Epoch
+	return isPack && epoch.StartsEra() && epoch.Era() == root.Epoch.Era()+1
+}
+
+// isLeftByRestore reports whether a restore from the era of root may have written a marker, or a key of the log.
+// Servers that had used the place would have written in a later era.
+func isLeftByRestore(root commitlog.Root, key string) bool {
+	if id, isPack := root.Tree.ParsePack(key); isPack {
+		return commitlog.IDOf(id).Epoch.Era() <= root.Epoch.Era() || resumes(root, key)
+	}
+	if number, isRecord := root.Tree.ParseEpochRecord(key); isRecord {
+		return commitlog.Epoch{Number: number}.Era() <= root.Epoch.Era()
+	}
+	return strings.HasPrefix(key, RestoredPrefix(root.Tree))
+}
+
+func (c *Copier) hasClaimed(key string) bool {
+	_, claimed := c.claimed[key]
+	return claimed
+}
+
+// wantNotTakenOver fails if the restore of another backup has begun since this one did. That will delete this one's commits.
+func (c *Copier) wantNotTakenOver(ctx context.Context) error {
+	key, err := c.stranger(ctx, restoredPrefix, c.hasClaimed)
+	if key != "" {
+		return api.Errorf(api.Code_EXISTS, "", "the restore of another backup has taken --store over: let that end, or run it again")
+	}
+	return err
+}
+
+// wantEarlierRunsDead fails if one that this restore has taken over from was only slow, and has ended without seeing its marker.
+// The marker is then removed, since it would make a recovery refuse that run's tree.
+func (c *Copier) wantEarlierRunsDead(ctx context.Context, root commitlog.Root) error {
+	if !retry.Sleep(ctx, c.Settle) {
+		return ctx.Err()
+	}
+	key, err := c.stranger(ctx, block.AllLogs, func(key string) bool {
+		return c.hasClaimed(key) || isLeftByRestore(root, key) && !resumes(root, key) // It may have copied more, and then failed.
+	})
+	if key == "" {
+		return err
+	}
+	refusal := api.Errorf(api.Code_EXISTS, "", "another restore has written %s meanwhile: see whether 'coppice status' shows the tree", key)
+	return errors.Join(refusal, patient(c.to).Delete(ctx, RestoredMarker(root.Tree, root.Head.Epoch.Nonce)))
 }
 
 // dropEarlierClaims deletes the markers and commits that only the restore of an earlier backup has needed.
 // Its packs and chunks are left to the collector.
-func (c *Copier) dropEarlierClaims(ctx context.Context) error {
+func (c *Copier) dropEarlierClaims(ctx context.Context, root commitlog.Root) error {
 	var keys []string
 	for key, needed := range c.claimed {
 		if !needed {
@@ -129,7 +219,15 @@ func (c *Copier) dropEarlierClaims(ctx context.Context) error {
 	if len(keys) == 0 {
 		return nil
 	}
-	return patient(c.to).Delete(ctx, keys...)
+	if err := c.wantEarlierRunsDead(ctx, root); err != nil {
+		return err
+	}
+	for batch := range slices.Chunk(keys, deleteBatch) {
+		if err := patient(c.to).Delete(ctx, batch...); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // stranger returns a key of the destination that has a prefix and is not ours, or "". One that only lingers does not count.

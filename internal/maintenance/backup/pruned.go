@@ -42,9 +42,11 @@ func (c *Copier) wantManifest(ctx context.Context, m *Manifest) error {
 }
 
 // RestoreKept is Restore, but takes nothing for lost that a prune has deleted. If moveOn is set, it then goes on with the
-// newest backup, which shares most of its objects. It returns the backup that it has restored.
+// newest backup, which shares most of its objects. So it does after an earlier run that was cut short.
+// It returns the backup that it has restored.
 func (c *Copier) RestoreKept(ctx context.Context, m *Manifest, moveOn bool) (*Manifest, commitlog.Root, error) {
 	var lost atomic.Bool
+	c.movesOn = moveOn
 	tell := c.Lost
 	c.Lost = func(damage error) error {
 		if err := c.wantManifest(ctx, m); err != nil {

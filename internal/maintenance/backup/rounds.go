@@ -17,7 +17,8 @@ import (
 const maxRepairsPerCheck = 1 << 20
 
 // RepairAll checks, and repairs the objects to blame, until that changes nothing. A mended directory may show more damage beneath it.
-// It returns the last check's verdict. It passes what each Repair gives to tell, which may end it. The store may serve an object's old bytes for as long as settle.
+// It returns the last check's verdict. It passes what each Repair gives to tell, which may end it.
+// For as long as settle, a store may serve an object's old bytes, or hide what a backup has just stored.
 func (c *Copier) RepairAll(
 	ctx context.Context, settle time.Duration, check func(func(*api.CheckReport)) error, tell func(key string, repaired bool, err error) error,
 ) error {
@@ -25,6 +26,7 @@ func (c *Copier) RepairAll(
 	for {
 		blamed, count := map[string][]*api.Damage{}, 0
 		c.doubts = doubts{unfinished: true, objects: map[string]bool{}}
+		began := time.Now()
 		verdict := check(func(r *api.CheckReport) {
 			c.doubts.note(r)
 			d := r.GetDamage()
@@ -37,6 +39,9 @@ func (c *Copier) RepairAll(
 			d.Path = "" // It may be long, and a repair does not need it.
 			blamed[d.GetObject()] = append(blamed[d.GetObject()], d)
 		})
+		if len(blamed) > 0 && !retry.Sleep(ctx, settle-time.Since(began)) {
+			return ctx.Err()
+		}
 		before := c.Objects.Load()
 		for key, findings := range blamed {
 			repaired, err := c.Repair(ctx, key, findings...)

@@ -22,6 +22,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
@@ -172,7 +173,7 @@ func Check(ctx context.Context, cfg Config, req *api.CheckRequest, report func(*
 // awaitCheckpoint takes a state whose base has every change acknowledged so far, so that the live tree is
 // all in blocks. If checkpointing is stuck it makes do with an older one: the commits since are checked too.
 func (c *check) awaitCheckpoint(ctx context.Context) (err error) {
-	if c.state, err = c.Replica.Latest(ctx); err != nil {
+	if c.state, err = retry.ThroughFailover(ctx, c.Replica.Latest); err != nil {
 		return err
 	}
 	limited, cancel := context.WithTimeout(ctx, c.timeout)
@@ -215,8 +216,8 @@ func (c *check) catalog() catalog.Catalog {
 // latestCatalog returns a catalog that knows of every delete made before the call.
 func (c *check) latestCatalog(ctx context.Context) (catalog.Catalog, error) {
 	for start := time.Now(); ; {
-		_, err := c.Replica.Latest(ctx)
-		if err == nil || time.Since(start) > c.timeout || !pause(ctx) { // an election must not undo hours of work
+		_, err := retry.ThroughFailover(ctx, c.Replica.Latest)
+		if err == nil || time.Since(start) > c.timeout || !pause(ctx) { // An outage must not undo hours of work.
 			return c.catalog(), err
 		}
 	}

@@ -44,6 +44,26 @@ func TestASoundTreeIsCheckedOnce(t *testing.T) {
 	})
 }
 
+// electing is a replica whose register has no leader for a while.
+type electing struct {
+	fsck.Replica
+	until time.Time
+}
+
+func (e electing) Latest(ctx context.Context) (*commitlog.State, error) {
+	if time.Now().Before(e.until) {
+		return nil, api.Errorf(api.Code_UNAVAILABLE, "", "no quorum")
+	}
+	return e.Replica.Latest(ctx)
+}
+
+func TestACheckThatBeginsDuringAnElectionWaitsForIt(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		w.fill("/run", 3)
+		w.wantDamage(w.check(nil, func(cfg *fsck.Config) { cfg.Replica = electing{cfg.Replica, time.Now().Add(5 * time.Second)} }))
+	})
+}
+
 func TestDamageIsReportedByPath(t *testing.T) {
 	simulate(t, func(t *testing.T, w *world) {
 		w.fill("/lost", 1)

@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/coppicefs/coppice/api"
@@ -87,22 +89,29 @@ func (c *check) checkCatalog(ctx context.Context) error {
 	return nil
 }
 
-// readCatalog reads the nodes of a catalog that the taker lacks, up to the first that fails.
+// readCatalog reads the nodes of a catalog that the taker lacks, those of one level side by side, up to a level that fails.
 func (c *check) readCatalog(b catalog.Catalog) error {
 	if b.Tree.Empty() {
 		return nil
 	}
-	if has, err := c.taker.HasBlock(b.Tree.Ref()); has || err != nil {
-		return err
-	}
-	n, err := b.Reader.Root(b.Tree)
-	if err != nil {
-		return err
-	}
-	for _, child := range n.Children {
-		if err := c.readCatalog(catalog.Catalog{Reader: b.Reader, Tree: child}); err != nil {
+	for level := []catalog.Tree{b.Tree}; len(level) > 0; {
+		children := make([][]catalog.Tree, len(level))
+		g, failed := errgroup.WithContext(context.Background())
+		g.SetLimit(parallel)
+		for i, tree := range level {
+			g.Go(func() error {
+				if has, err := c.taker.HasBlock(tree.Ref()); has || err != nil || failed.Err() != nil {
+					return err
+				}
+				n, err := b.Reader.Root(tree)
+				children[i] = n.Children
+				return err
+			})
+		}
+		if err := g.Wait(); err != nil {
 			return err
 		}
+		level = slices.Concat(children...)
 	}
 	return nil
 }

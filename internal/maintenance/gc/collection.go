@@ -44,6 +44,9 @@ type collection struct {
 	spill     spill
 	forgotten uint64 // A scratch table no longer has the counts from this number on.
 
+	discardedBy uint64 // No version from this checkpoint on has what was discarded before the horizon.
+	bytesUntil  uint64 // The catalog's packs from before this version may have bytes of a file.
+
 	nursery    uint64 // No collection has judged the packs from this number on.
 	unfinished bool   // Some packs are to be judged again by the next collection.
 	behind     bool   // Garbage is left to the next collection, for lack of time or memory.
@@ -125,6 +128,11 @@ func (c *collection) collect(ctx context.Context, limit uint64) error {
 	if err != nil {
 		return err
 	}
+	c.discardedBy, err = c.firstWithoutDiscarded(k, last)
+	if err != nil {
+		return err
+	}
+	c.bytesUntil = last.GetBytesUntil()
 	c.report.Horizon = k.horizon.Number
 	c.nursery = last.GetHorizon() + 1
 	c.packCursor = cmp.Or(c.packCursor, last.GetPackCursor()) // This server may be new to the work.
@@ -137,6 +145,9 @@ func (c *collection) collect(ctx context.Context, limit uint64) error {
 		return c.stopDeletion(ctx, err)
 	}
 	if err != nil || c.DryRun {
+		return err
+	}
+	if err := c.reportUnerased(ctx, k); err != nil {
 		return err
 	}
 	c.cfg.AtPoint(ctx, BeforeFinish)
@@ -227,10 +238,7 @@ func (c *collection) look(ctx context.Context) error {
 	if c.DryRun && c.state != nil {
 		return nil
 	}
-	s, err := c.cfg.Latest(ctx)
-	for start := time.Now(); api.CodeOf(err).Transient() && time.Since(start) < catalogTimeout && retry.Sleep(ctx, showPause); {
-		s, err = c.cfg.Latest(ctx)
-	}
+	s, err := retry.ThroughFailover(ctx, c.cfg.Latest)
 	if err != nil {
 		return err
 	}

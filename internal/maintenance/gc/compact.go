@@ -40,6 +40,7 @@ type merge struct {
 	sources []*candidate
 	size    uint64
 	pieces  int
+	damaged []*candidate // These have been taken out of sources.
 }
 
 // merges groups neighbours in age, since they tend to die together.
@@ -113,6 +114,11 @@ func (c *collection) compact(ctx context.Context, sparse []*candidate) error {
 // forward commits the merges of a round, and deletes their sources.
 func (c *collection) forward(ctx context.Context, round []*merge) error {
 	for _, m := range round {
+		for _, o := range m.damaged {
+			if c.mustErase(o) {
+				c.noteKeptBy("pack %s, which cannot be rewritten since it is damaged: run 'coppice fsck --data'", o.id)
+			}
+		}
 		if len(m.sources) == 0 {
 			continue
 		}
@@ -182,6 +188,8 @@ func (c *collection) copy(ctx context.Context, m *merge) error {
 		if live[i] != nil {
 			pack = append(pack, live[i]...)
 			sound = append(sound, o)
+		} else {
+			m.damaged = append(m.damaged, o)
 		}
 	}
 	pack = block.Seal(m.id.Kind, pack)

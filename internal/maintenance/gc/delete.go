@@ -71,12 +71,15 @@ func (c *collection) doom(packs []*candidate) {
 
 // condemnHistory removes the rows, and dooms the catalog's packs, that only versions no longer kept had a use for.
 func (c *collection) condemnHistory(ctx context.Context, k *kept) error {
-	spent, err := k.spentRows(c.catalog)
+	spent, hadBytes, err := k.spentRows(c.catalog)
 	if err != nil {
 		return err
 	}
 	if err := c.amend(ctx, spent...); err != nil {
 		return err
+	}
+	if hadBytes && !c.DryRun {
+		c.bytesUntil = c.writeLease.version()
 	}
 	outworn, err := outwornCatalog(c.catalog, k)
 	if err != nil {

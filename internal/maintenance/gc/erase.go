@@ -1,8 +1,9 @@
 package gc
 
 // A small file shares its pack with others, and a pack is usually copied only once much of it is dead. But what has
-// been discarded from the trash must leave the bucket. So when the horizon has passed a discard, every older pack is
-// copied as soon as the collector finds any dead block in it.
+// been discarded from the trash must leave the bucket. So after a discard, every older pack is copied as soon as the
+// collector finds any dead block in it. That begins twice: when a checkpoint has let go of the item, which frees what
+// only the trash had, and when the horizon has passed the discard, which frees what the history had too.
 //
 // The collector looks at the packs that have just lost a block, so the item's own go at once. A file of a few bytes
 // lies within its directory's node, and so also within each earlier state of that node. Those died long ago, and
@@ -15,9 +16,17 @@ func (c *collection) mustErase(o *candidate) bool {
 	return o.id.Number < c.table.Row.GetEraseBefore() && o.used < o.room()
 }
 
+// discards changes whenever more that was discarded may have died.
+func (k *kept) discards() uint64 { return k.horizon.Trash.Discarded.Items + k.trash.Discarded.Items }
+
+// mayHaveToErase reports whether a pack has dead bytes, while some discards have yet to be noted.
+func (c *collection) mayHaveToErase(o *candidate, k *kept) bool {
+	return c.behind && k.discards() != c.table.Row.GetDiscards() && o.used < o.room()
+}
+
 // noteDiscards follows the release of the dying nodes. While some are left, a copy could still take discarded bytes along.
 func (c *collection) noteDiscards(k *kept) {
-	row, discards := c.table.Row, k.horizon.Trash.Discarded.Items
+	row, discards := c.table.Row, k.discards()
 	if c.behind || discards == row.GetDiscards() {
 		return
 	}

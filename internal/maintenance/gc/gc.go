@@ -107,6 +107,8 @@ type Config struct {
 	AskMounts func(context.Context, *api.Question) error
 	// OnDuty says whether routine collections fall to this server now. If two think so, only time is lost.
 	OnDuty func(context.Context) bool
+	// LacksStore says whether this server cannot use the store. It may be nil.
+	LacksStore func() bool
 	// Full says whether the bucket is full, and only the room of its reserve is left. It may be nil.
 	Full   func() bool
 	Logger *slog.Logger

@@ -186,10 +186,11 @@ func (k *kept) entries(b catalog.Catalog, items trash.Reader, visit func(*namesp
 }
 
 // spentRows returns the edits that remove the rows which only versions no longer kept had a use for.
-func (k *kept) spentRows(b catalog.Catalog) (edits []edit, err error) {
+// It reports whether any of those has bytes of a file.
+func (k *kept) spentRows(b catalog.Catalog) (edits []edit, hadBytes bool, err error) {
 	for checkpoint, err := range catalog.Checkpoints.Scan(b, catalog.Descending(k.horizon.Number)) {
 		if err != nil {
-			return nil, err
+			return nil, false, err
 		}
 		if !k.needsCheckpoint(^catalog.Number(checkpoint.Key)) {
 			edits = append(edits, changing(catalog.Checkpoints.Delete(checkpoint.Key)))
@@ -197,7 +198,7 @@ func (k *kept) spentRows(b catalog.Catalog) (edits []edit, err error) {
 	}
 	for tree, err := range catalog.NamedTrees.Scan(b, "") {
 		if err != nil {
-			return nil, err
+			return nil, false, err
 		}
 		if !k.needsNamedTree(catalog.Number(tree.Key)) {
 			edits = append(edits, changing(catalog.NamedTrees.Delete(tree.Key)))
@@ -206,7 +207,7 @@ func (k *kept) spentRows(b catalog.Catalog) (edits []edit, err error) {
 	last := ^uint64(0) // of the epoch; they come newest first
 	for epoch, err := range catalog.Epochs.Scan(b, "") {
 		if err != nil {
-			return nil, err
+			return nil, false, err
 		}
 		first := ^catalog.Number(epoch.Key)
 		if !k.replaysAny(first, last) {
@@ -216,11 +217,12 @@ func (k *kept) spentRows(b catalog.Catalog) (edits []edit, err error) {
 	}
 	for external, err := range catalog.Externals.Scan(b, "") {
 		if err != nil || catalog.Number(external.Key) > k.horizon.Number {
-			return edits, err
+			return edits, hadBytes, err
 		}
 		if !k.replays(catalog.Number(external.Key)) {
 			edits = append(edits, changing(catalog.Externals.Delete(external.Key)))
+			hadBytes = hadBytes || holdsBytes(external.Entry)
 		}
 	}
-	return edits, nil
+	return edits, hadBytes, nil
 }

@@ -10,9 +10,9 @@ import (
 	"github.com/coppicefs/coppice/internal/core/namespace"
 )
 
-// maxSearched bounds the entries that are read to find the directories in which to look for uploads.
-// With clones, there may be more than could ever be read.
-const maxSearched = 10_000
+// maxSearched bounds the directories with subdirectories that one search for uploads keeps in memory.
+// A tree that has more expires in parts.
+var maxSearched = 200_000
 
 // isLiveUpload reports whether a path is that of an upload through S3 which can still be completed.
 func (s search) isLiveUpload(path string) (bool, error) {
@@ -23,26 +23,38 @@ func (s search) isLiveUpload(path string) (bool, error) {
 	return catalog.Leases.Has(s.catalog, namespace.WriteLeaseOf(api.UploadLease(name)).String())
 }
 
-// hasLiveUpload searches beneath an entry, from the top down. No upload can be completed in a damaged directory.
-func (s search) hasLiveUpload(top *namespace.Entry) (bool, error) {
-	left := maxSearched
-	for queue := []*namespace.Entry{top}; len(queue) > 0; queue = queue[1:] {
-		dir := queue[0]
+// mayHaveLiveUpload searches beneath an entry, from the top down. No upload can be completed in a damaged directory.
+func (s search) mayHaveLiveUpload(top *namespace.Entry) (bool, error) {
+	var queue []*namespace.Entry
+	queued := map[any]bool{} // Clones share their entries, so there may be more paths than could ever be read.
+	enqueue := func(dir *namespace.Entry) {
 		if !dir.HasEntries() || dir.Dirs == 0 {
-			continue
+			return
 		}
-		if found, err := s.isHomeOfLiveUpload(dir); unlessDamage(err) != nil || found {
+		var entries any = dir.Children
+		if ref := dir.Children.Ref(); ref != nil {
+			entries = ref.Hash
+		}
+		if !queued[entries] {
+			queued[entries] = true
+			queue = append(queue, dir)
+		}
+	}
+	for enqueue(top); len(queue) > 0; queue = queue[1:] {
+		if found, err := s.isHomeOfLiveUpload(queue[0]); unlessDamage(err) != nil || found {
 			return found, err
 		}
-		for child, err := range s.tree.List(dir, namespace.Listing{}) {
+		for child, err := range s.tree.List(queue[0], namespace.Listing{}) {
 			if unlessDamage(err) != nil {
 				return false, err
 			}
-			if err != nil || left == 0 {
+			if err != nil {
 				break
 			}
-			left--
-			queue = append(queue, child.Entry)
+			if len(queued) > maxSearched {
+				return true, nil
+			}
+			enqueue(child.Entry)
 		}
 	}
 	return false, nil

@@ -87,6 +87,8 @@ func (c *collection) judgePacks(ctx context.Context, k *kept, final uint64) (spa
 			switch {
 			case o.live == 0:
 				dead = append(dead, o)
+			case !o.sparserThan(sparseShare) && c.mayHaveToErase(o, k):
+				c.unfinished = true
 			case !o.sparserThan(sparseShare) && !c.mustErase(o):
 				dense = append(dense, o)
 			case !o.sparserThan(sparseShare) && c.cfg.Full(): // Its copy would take room and free almost none.

@@ -526,3 +526,26 @@ func TestACollectorWithASlowClockKeepsItsWriteLease(t *testing.T) {
 		w.must(err)
 	})
 }
+
+func TestACollectionForAPersonOutlivesAnother(t *testing.T) {
+	for _, point := range []Point{BeforeHorizon, BeforeTrace, BeforeFinish} {
+		t.Run(string(point), func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				w.litter()
+				var held gate
+				held.closeAt(string(point))
+				asked := w.newCollector(&held)
+				result := make(chan error)
+				go func() { result <- asked.CollectFor(w.ctx, Request{}) }()
+				<-held.reached
+				rival := w.stopAt(BeforeTrace)
+				close(held.open)
+				time.Sleep(3 * time.Second)
+				if err := rival.wake(); err != nil {
+					t.Errorf("the other collection gave %v", err)
+				}
+				w.must(<-result)
+			})
+		})
+	}
+}

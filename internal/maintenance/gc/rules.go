@@ -361,7 +361,7 @@ func (s search) isHeld(path string, e *namespace.Entry) (bool, error) {
 	if locked, err := claims.Any(s.catalog, path); err != nil || locked {
 		return locked, err
 	}
-	return s.hasLiveUpload(e)
+	return s.mayHaveLiveUpload(e)
 }
 
 func (s search) start(path string) error {

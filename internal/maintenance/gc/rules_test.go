@@ -226,12 +226,25 @@ func TestAPathThatIsTooLongStopsNoRule(t *testing.T) {
 
 func TestExpirySparesAnUploadWhileItsLeaseLasts(t *testing.T) {
 	for _, home := range []string{"/s", "/s/project", "/s/lab/project"} {
-		t.Run(home, func(t *testing.T) { checkUploadIsSpared(t, home) })
+		t.Run(home, func(t *testing.T) { checkUploadIsSpared(t, home, 0) })
 	}
+	t.Run("behind many entries", func(t *testing.T) { checkUploadIsSpared(t, "/s/lab/z/project", 12_000) })
+	t.Run("beyond the search", func(t *testing.T) {
+		defer func(usual int) { maxSearched = usual }(maxSearched)
+		maxSearched = 1
+		checkUploadIsSpared(t, "/s/lab/deep/down/project", 0)
+	})
 }
 
-func checkUploadIsSpared(t *testing.T, home string) {
+func checkUploadIsSpared(t *testing.T, home string, others int) {
 	inWorld(t, func(w *world) {
+		var siblings []*api.Op
+		for i := range others {
+			siblings = append(siblings, mkdir(fmt.Sprint("/s/lab/", i)))
+		}
+		for batch := range slices.Chunk(siblings, 1000) {
+			w.do(batch...)
+		}
 		lease := w.lease(&api.TakeLease{Seconds: uint32(api.MaxLease.Seconds())})
 		part := fmt.Sprintf("%s/.s3-upload-0.%d-%016x/00001", home, lease.Version, lease.Nonce)
 		w.do(mkdir(part))

@@ -101,6 +101,7 @@ func (c *collection) nextSchedule(k *kept, last *catalog.Schedule) *catalog.Sche
 	next := &catalog.Schedule{
 		Horizon: k.horizon.Number, CatalogSince: k.horizon.CatalogSince, Ended: c.writeLease.version(),
 		PackCursor: c.packCursor, Fingerprint: k.fingerprint(), Unfinished: c.unfinished || c.behind,
+		Discards: k.horizon.Trash.Discarded.Items, DiscardedBy: c.discardedBy, BytesUntil: c.bytesUntil,
 	}
 	if c.behind {
 		next.BehindSinceMs = cmp.Or(last.GetBehindSinceMs(), c.nowMs())

@@ -13,6 +13,7 @@ func init() {
 	shrink.Allow("gc.maxSparseBytes", &maxSparseBytes, 4000, 20_000)
 	shrink.Allow("gc.condemnBatch", &condemnBatch, 16)
 	shrink.Allow("gc.maxExpiries", &maxExpiries, 1)
+	shrink.Allow("gc.maxSearched", &maxSearched, 1, 4)
 	shrink.Allow("gc.maxRoundNames", &maxRoundNames, 1, 2)
 	shrink.Allow("gc.sparseShare", &sparseShare, 0.95)
 	shrink.Allow("gc.sparseNurseryShare", &sparseNurseryShare, 0.95)

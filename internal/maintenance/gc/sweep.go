@@ -190,7 +190,11 @@ func (c *collection) judgeCommit(k *kept, key string) (verdict, error) {
 		return keep, nil
 	}
 	for i := id.Count - 1; i >= 0; i-- { // A segment goes once all its commits may.
-		if v, err := c.judgeOneCommit(k, id.Commit(i)); v != drop {
+		v, err := c.judgeOneCommit(k, id.Commit(i))
+		if v == keepRest && id.Commit(0).Number < c.discardedBy {
+			c.noteKeptBy("the history, whose oldest commit is stored with earlier ones: run it again later")
+		}
+		if v != drop {
 			return v, err
 		}
 	}

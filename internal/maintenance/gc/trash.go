@@ -8,6 +8,7 @@ import (
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/core/block"
+	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/core/counts"
 	"github.com/coppicefs/coppice/internal/core/trash"
 	"github.com/coppicefs/coppice/internal/engine/commit"
@@ -58,7 +59,8 @@ func (c *collection) expireTrash(ctx context.Context) error {
 		nowMs = c.nowMs()
 	}
 	old := c.state.Trash.Floor
-	floor, err := c.trashReader(ctx).Cut(c.state.Trash, nowMs-c.trashLifetime().Milliseconds())
+	dueMs := nowMs - c.trashLifetime().Milliseconds()
+	floor, err := c.trashReader(ctx).Cut(c.state.Trash, dueMs)
 	if err != nil {
 		return err
 	}
@@ -70,7 +72,12 @@ func (c *collection) expireTrash(ctx context.Context) error {
 	if c.DryRun {
 		return nil
 	}
-	if _, err := c.cfg.Commit(ctx, &commit.Amendment{Expect: commit.RowsOf(append(c.stated.Rows(), expectOn...)...), TrashFloor: floor.Append(nil)}); err != nil {
+	expiry := &commit.Amendment{
+		Expect:     commit.RowsOf(append(c.stated.Rows(), expectOn...)...),
+		Change:     commit.RowsOf(catalog.Settings.Set(catalog.TrashExpiredKey, &catalog.Setting{Value: uint64(dueMs)})),
+		TrashFloor: floor.Append(nil),
+	}
+	if _, err := c.cfg.Commit(ctx, expiry); err != nil {
 		return err
 	}
 	c.ExpiredTrash.Add(expired)

@@ -80,7 +80,7 @@ func (g *Collector) repeat(ctx context.Context, t task, every time.Duration, do 
 			g.upkeep.note(t, nil) // Its failures are past, and another server has the task now.
 			continue
 		}
-		err := do(ctx)
+		err := g.unlessRelieved(ctx, do)
 		if ctx.Err() != nil {
 			return
 		}
@@ -89,6 +89,24 @@ func (g *Collector) repeat(ctx context.Context, t task, every time.Duration, do 
 			g.cfg.Logger.Warn("routine work was abandoned", "task", taskNames[t], "error", err)
 		}
 	}
+}
+
+// unlessRelieved runs a task, and ends it if this server has for some time lacked the store and another has had the duty.
+// Its lease would keep that one waiting. While all lack the store the duty stays, and the task keeps its progress.
+func (g *Collector) unlessRelieved(ctx context.Context, do func(context.Context) error) error {
+	const looks = 4 // Servers do not notice an outage at the same time.
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		defer cancel()
+		for inARow := 0; inARow < looks && retry.Sleep(ctx, min(max(g.cfg.Every, minSmallPause), maxSmallPause)); {
+			inARow++
+			if g.cfg.LacksStore == nil || !g.cfg.LacksStore() || g.cfg.OnDuty(ctx) {
+				inARow = 0
+			}
+		}
+	}()
+	return do(ctx)
 }
 
 // upkeep is what one server knows of how the tasks are going.

@@ -24,6 +24,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/engine/commit"
@@ -133,7 +134,7 @@ func (j *job) noRow(s span) catalog.Change { return catalog.Imports.Delete(j.row
 
 // open returns the spans that an earlier call left, or else begins.
 func (j *job) open(ctx context.Context) (left []span, err error) {
-	s, err := j.Latest(ctx)
+	s, err := retry.ThroughFailover(ctx, j.Latest)
 	if err != nil {
 		return nil, err
 	}

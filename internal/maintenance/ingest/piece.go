@@ -190,7 +190,7 @@ func (p *piece) store(ctx context.Context) (externals []*commit.ExternalSubtree,
 	if writeLease.Version, err = p.Commit(ctx, new(commit.Request), &api.Op{Op: &api.Op_TakeLease{TakeLease: take}}); err != nil {
 		return nil, err
 	}
-	latest, err := p.Latest(ctx) // Since it follows the lease, its time is the servers' present.
+	latest, err := retry.ThroughFailover(ctx, p.Latest) // Since it follows the lease, its time is the servers' present.
 	if err != nil {
 		return nil, err
 	}
@@ -270,7 +270,7 @@ func (j *job) commit(ctx context.Context, p *piece, was span, rest []span) error
 
 // review names the objects of a piece that an earlier call has passed, and that the directory lacks. It changes nothing.
 func (j *job) review(ctx context.Context, p *piece, _ span, _ []span) error {
-	s, err := j.Latest(ctx)
+	s, err := retry.ThroughFailover(ctx, j.Latest)
 	if err != nil {
 		return err
 	}

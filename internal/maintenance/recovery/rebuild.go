@@ -263,7 +263,7 @@ func (r *rebuilt) write(ctx context.Context, log commitlog.Log) (*commitlog.Chec
 		return nil, nil, err
 	}
 	packer := log.NewPacker(ctx, block.WriteLease{Number: r.state.Number, Nonce: commitlog.Nonce()})
-	checkpoint, err := packer.CheckpointState(ctx, r.state, replies.Snapshot(r.state.TimeMs))
+	checkpoint, err := packer.CheckpointState(ctx, r.state, replies.Snapshot(r.state.TimeMs, 0))
 	return checkpoint, rows, errors.Join(err, packer.Wait())
 }
 

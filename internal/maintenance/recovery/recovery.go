@@ -115,6 +115,8 @@ type Plan struct {
 	// Replicated is set if writes were answered before the bucket had them.
 	// Some may follow Head, unless a disk was current.
 	Replicated bool
+	// Growing is set if a dry run has found servers still writing. Head is then a version of a little earlier.
+	Growing bool
 	// Unchecked names the parts of the tree whose check ran out of time.
 	Unchecked []string
 
@@ -164,7 +166,7 @@ func Survey(ctx context.Context, cfg Config) (*Plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	epochs, err := settled(ctx, cfg, log, era, stopping)
+	epochs, growing, err := settled(ctx, cfg, log, era, stopping)
 	if err != nil {
 		return nil, err
 	}
@@ -189,7 +191,7 @@ func Survey(ctx context.Context, cfg Config) (*Plan, error) {
 	plan := &Plan{
 		Tree: log.tree, Head: state.Head, TimeMs: state.TimeMs, Stranded: s.stranded, checkpoint: state.Checkpoint,
 		newest: commitlog.IDsOf(state.Since(state.Checkpoint.Number)), era: era + 1,
-		Replicated: segment.Marked(state.Head.Epoch.Nonce),
+		Replicated: segment.Marked(state.Head.Epoch.Nonce), Growing: growing,
 	}
 	for _, e := range epochs {
 		plan.highest = max(plan.highest, e.last)
@@ -280,30 +282,34 @@ func findTree(ctx context.Context, cfg Config) (bucketLog, error) {
 
 // settled returns the epochs, the highest first, once the highest few have stayed the same
 // for cfg.Settle. The first wait lasts at least as long as the old servers need to stop.
-func settled(ctx context.Context, cfg Config, log bucketLog, era uint32, stopping time.Duration) ([]*epoch, error) {
+// A dry run stops nobody. If the log is still growing after that first wait, it takes the epochs as they were one wait ago.
+func settled(ctx context.Context, cfg Config, log bucketLog, era uint32, stopping time.Duration) (_ []*epoch, growing bool, _ error) {
 	var before []commitlog.ID
+	var earlier []*epoch
 	wait := max(cfg.Settle, stopping)
 	for round := range maxOutlines {
 		epochs, ends, err := outline(ctx, log, era)
 		switch same := round > 0 && slices.Equal(ends, before); {
 		case err != nil:
-			return nil, err
+			return nil, false, err
 		case same && len(epochs) == 0:
-			return nil, errNoCommits
+			return nil, false, errNoCommits
 		case same:
-			return epochs, nil
+			return epochs, false, nil
+		case cfg.DryRun && round > 1 && len(earlier) > 0:
+			return earlier, true, nil
 		}
 		if round == 0 && len(epochs) > 0 && segment.Marked(epochs[0].Nonce) {
 			wait += commit.MaxExposure // Old servers may store a commit so long after they have published it.
 		}
 		cfg.Progress(fmt.Sprintf("waiting %v to see whether the log stands still", wait.Round(time.Millisecond)))
 		if !retry.Sleep(ctx, wait) {
-			return nil, ctx.Err()
+			return nil, false, ctx.Err()
 		}
-		before = ends
+		before, earlier = ends, epochs
 		wait = cfg.Settle
 	}
-	return nil, api.Errorf(api.Code_CONFLICT, "", "the bucket keeps changing: stop every server of the old register first")
+	return nil, false, api.Errorf(api.Code_CONFLICT, "", "the bucket keeps changing: stop every server of the old register first")
 }
 
 // outline returns the epochs, and where each of the highest few ends.

@@ -240,3 +240,26 @@ func TestAnEmptyTreeIsRecovered(t *testing.T) {
 		wantPaths(t, n)
 	})
 }
+
+func TestADryRunAnswersBesideAClusterThatGoesOn(t *testing.T) {
+	simulate(t, func(t *testing.T, c *Cluster) {
+		n, stop := c.Lead("a", commit.Options{}), make(chan struct{})
+		defer close(stop)
+		written := n.Do("put /before")
+		go func() {
+			for {
+				n.Send(Write("put /f -replace"))
+				select {
+				case <-time.After(time.Second):
+				case <-stop:
+					return
+				}
+			}
+		}()
+		plan, err := recovery.Survey(t.Context(), recovery.Config{Store: c.Store, DryRun: true})
+		must(t, err)
+		if !plan.Growing || plan.Head.Number < written || plan.Damaged > 0 || plan.LostWrites {
+			t.Errorf("version %d was written before it, and the plan is %+v", written, plan)
+		}
+	})
+}

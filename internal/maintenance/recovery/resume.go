@@ -14,7 +14,7 @@ import (
 // Admits reports whether a root that an earlier recovery made can stand in for the one that Root would make now.
 // The bucket may have gained or lost objects since, and a commit's number does not say which commit it is.
 func (p *Plan) Admits(ctx context.Context, store objstore.Store, root commitlog.Root) (bool, error) {
-	if root.Tree != p.Tree || root.Head.Number <= p.Head.Number {
+	if p.Growing || root.Tree != p.Tree || root.Head.Number <= p.Head.Number {
 		return false, nil
 	}
 	store = patient(store)

@@ -434,7 +434,9 @@ type Record struct {
 	Identity string                 `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
 	Promised uint64                 `protobuf:"varint,2,opt,name=promised,proto3" json:"promised,omitempty"`
 	// Absent on an empty disk.
-	Tip           *Tip `protobuf:"bytes,3,opt,name=tip,proto3" json:"tip,omitempty"`
+	Tip *Tip `protobuf:"bytes,3,opt,name=tip,proto3" json:"tip,omitempty"`
+	// If it is absent, any ballot up to the promised one may have admitted anybody.
+	Admissions    *Admissions `protobuf:"bytes,4,opt,name=admissions,proto3" json:"admissions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -490,6 +492,68 @@ func (x *Record) GetTip() *Tip {
 	return nil
 }
 
+func (x *Record) GetAdmissions() *Admissions {
+	if x != nil {
+		return x.Admissions
+	}
+	return nil
+}
+
+// Admissions names the last ballots that may have let a member go on without its memo.
+type Admissions struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By a checksum of the member's address.
+	Members map[uint32]uint64 `protobuf:"bytes,1,rep,name=members,proto3" json:"members,omitempty" protobuf_key:"fixed32,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// This one counts for every member.
+	Anybody       uint64 `protobuf:"varint,2,opt,name=anybody,proto3" json:"anybody,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Admissions) Reset() {
+	*x = Admissions{}
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Admissions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Admissions) ProtoMessage() {}
+
+func (x *Admissions) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Admissions.ProtoReflect.Descriptor instead.
+func (*Admissions) Descriptor() ([]byte, []int) {
+	return file_internal_register_registerpb_register_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Admissions) GetMembers() map[uint32]uint64 {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+func (x *Admissions) GetAnybody() uint64 {
+	if x != nil {
+		return x.Anybody
+	}
+	return 0
+}
+
 // FinalRecord is what a member held when it stopped on purpose.
 type FinalRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -505,7 +569,7 @@ type FinalRecord struct {
 
 func (x *FinalRecord) Reset() {
 	*x = FinalRecord{}
-	mi := &file_internal_register_registerpb_register_proto_msgTypes[6]
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -517,7 +581,7 @@ func (x *FinalRecord) String() string {
 func (*FinalRecord) ProtoMessage() {}
 
 func (x *FinalRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_register_registerpb_register_proto_msgTypes[6]
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -530,7 +594,7 @@ func (x *FinalRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalRecord.ProtoReflect.Descriptor instead.
 func (*FinalRecord) Descriptor() ([]byte, []int) {
-	return file_internal_register_registerpb_register_proto_rawDescGZIP(), []int{6}
+	return file_internal_register_registerpb_register_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *FinalRecord) GetId() string {
@@ -571,7 +635,7 @@ type ReclaimRequest struct {
 
 func (x *ReclaimRequest) Reset() {
 	*x = ReclaimRequest{}
-	mi := &file_internal_register_registerpb_register_proto_msgTypes[7]
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -583,7 +647,7 @@ func (x *ReclaimRequest) String() string {
 func (*ReclaimRequest) ProtoMessage() {}
 
 func (x *ReclaimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_register_registerpb_register_proto_msgTypes[7]
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -596,7 +660,7 @@ func (x *ReclaimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReclaimRequest.ProtoReflect.Descriptor instead.
 func (*ReclaimRequest) Descriptor() ([]byte, []int) {
-	return file_internal_register_registerpb_register_proto_rawDescGZIP(), []int{7}
+	return file_internal_register_registerpb_register_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReclaimRequest) GetAddress() string {
@@ -623,7 +687,7 @@ type VoidRequest struct {
 
 func (x *VoidRequest) Reset() {
 	*x = VoidRequest{}
-	mi := &file_internal_register_registerpb_register_proto_msgTypes[8]
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -635,7 +699,7 @@ func (x *VoidRequest) String() string {
 func (*VoidRequest) ProtoMessage() {}
 
 func (x *VoidRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_register_registerpb_register_proto_msgTypes[8]
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -648,7 +712,7 @@ func (x *VoidRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoidRequest.ProtoReflect.Descriptor instead.
 func (*VoidRequest) Descriptor() ([]byte, []int) {
-	return file_internal_register_registerpb_register_proto_rawDescGZIP(), []int{8}
+	return file_internal_register_registerpb_register_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *VoidRequest) GetAddress() string {
@@ -675,7 +739,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_internal_register_registerpb_register_proto_msgTypes[9]
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -687,7 +751,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_register_registerpb_register_proto_msgTypes[9]
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -700,7 +764,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_internal_register_registerpb_register_proto_rawDescGZIP(), []int{9}
+	return file_internal_register_registerpb_register_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *VouchRequest) GetStopped() []string {
@@ -747,14 +811,18 @@ type Report struct {
 	// It is trusted only on an operator's word.
 	Vouched bool `protobuf:"varint,27,opt,name=vouched,proto3" json:"vouched,omitempty"`
 	// When it started, its disk matched the memo in its machine's memory.
-	MatchedMemo   bool `protobuf:"varint,28,opt,name=matched_memo,json=matchedMemo,proto3" json:"matched_memo,omitempty"`
+	MatchedMemo bool `protobuf:"varint,28,opt,name=matched_memo,json=matchedMemo,proto3" json:"matched_memo,omitempty"`
+	// It keeps a memo: it has been in a group, or its memo is borne out. A ballot counts any other node only if it admits it.
+	Proven bool `protobuf:"varint,29,opt,name=proven,proto3" json:"proven,omitempty"`
+	// It will be proven as soon as it sees that its memo is borne out.
+	Recalling     bool `protobuf:"varint,30,opt,name=recalling,proto3" json:"recalling,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_register_registerpb_register_proto_msgTypes[10]
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -766,7 +834,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_register_registerpb_register_proto_msgTypes[10]
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -779,7 +847,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_register_registerpb_register_proto_rawDescGZIP(), []int{10}
+	return file_internal_register_registerpb_register_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Report) GetRecord() *Record {
@@ -908,6 +976,20 @@ func (x *Report) GetMatchedMemo() bool {
 	return false
 }
 
+func (x *Report) GetProven() bool {
+	if x != nil {
+		return x.Proven
+	}
+	return false
+}
+
+func (x *Report) GetRecalling() bool {
+	if x != nil {
+		return x.Recalling
+	}
+	return false
+}
+
 // Speed is the medians of what a node has timed of late. Zero stands for too few samples.
 type Speed struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -923,7 +1005,7 @@ type Speed struct {
 
 func (x *Speed) Reset() {
 	*x = Speed{}
-	mi := &file_internal_register_registerpb_register_proto_msgTypes[11]
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -935,7 +1017,7 @@ func (x *Speed) String() string {
 func (*Speed) ProtoMessage() {}
 
 func (x *Speed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_register_registerpb_register_proto_msgTypes[11]
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -948,7 +1030,7 @@ func (x *Speed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Speed.ProtoReflect.Descriptor instead.
 func (*Speed) Descriptor() ([]byte, []int) {
-	return file_internal_register_registerpb_register_proto_rawDescGZIP(), []int{11}
+	return file_internal_register_registerpb_register_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Speed) GetRoundTripsUs() map[string]uint64 {
@@ -978,14 +1060,16 @@ type Ballot struct {
 	Identity string                 `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
 	Number   uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
 	// The node that makes the attempt.
-	Coordinator   string `protobuf:"bytes,3,opt,name=coordinator,proto3" json:"coordinator,omitempty"`
+	Coordinator string `protobuf:"bytes,3,opt,name=coordinator,proto3" json:"coordinator,omitempty"`
+	// Those that this attempt may make. If it is absent, it may admit anybody.
+	Admissions    *Admissions `protobuf:"bytes,4,opt,name=admissions,proto3" json:"admissions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Ballot) Reset() {
 	*x = Ballot{}
-	mi := &file_internal_register_registerpb_register_proto_msgTypes[12]
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -997,7 +1081,7 @@ func (x *Ballot) String() string {
 func (*Ballot) ProtoMessage() {}
 
 func (x *Ballot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_register_registerpb_register_proto_msgTypes[12]
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1010,7 +1094,7 @@ func (x *Ballot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ballot.ProtoReflect.Descriptor instead.
 func (*Ballot) Descriptor() ([]byte, []int) {
-	return file_internal_register_registerpb_register_proto_rawDescGZIP(), []int{12}
+	return file_internal_register_registerpb_register_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Ballot) GetIdentity() string {
@@ -1034,6 +1118,13 @@ func (x *Ballot) GetCoordinator() string {
 	return ""
 }
 
+func (x *Ballot) GetAdmissions() *Admissions {
+	if x != nil {
+		return x.Admissions
+	}
+	return nil
+}
+
 // Configuration defines a group.
 type Configuration struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1046,14 +1137,16 @@ type Configuration struct {
 	// The member that stands for election at once.
 	First string `protobuf:"bytes,6,opt,name=first,proto3" json:"first,omitempty"`
 	// That of the group before, if this one carries on from it: see register.View. Otherwise it is zero, and the id starts a new one.
-	Lineage       uint64 `protobuf:"fixed64,7,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	Lineage uint64 `protobuf:"fixed64,7,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	// All that those who promised knew of. If it is absent, any ballot up to this one may have admitted anybody.
+	Admissions    *Admissions `protobuf:"bytes,8,opt,name=admissions,proto3" json:"admissions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Configuration) Reset() {
 	*x = Configuration{}
-	mi := &file_internal_register_registerpb_register_proto_msgTypes[13]
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1065,7 +1158,7 @@ func (x *Configuration) String() string {
 func (*Configuration) ProtoMessage() {}
 
 func (x *Configuration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_register_registerpb_register_proto_msgTypes[13]
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1078,7 +1171,7 @@ func (x *Configuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
 func (*Configuration) Descriptor() ([]byte, []int) {
-	return file_internal_register_registerpb_register_proto_rawDescGZIP(), []int{13}
+	return file_internal_register_registerpb_register_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Configuration) GetId() uint64 {
@@ -1130,6 +1223,13 @@ func (x *Configuration) GetLineage() uint64 {
 	return 0
 }
 
+func (x *Configuration) GetAdmissions() *Admissions {
+	if x != nil {
+		return x.Admissions
+	}
+	return nil
+}
+
 // Envelope holds one Raft message of one group.
 type Envelope struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1143,7 +1243,7 @@ type Envelope struct {
 
 func (x *Envelope) Reset() {
 	*x = Envelope{}
-	mi := &file_internal_register_registerpb_register_proto_msgTypes[14]
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1155,7 +1255,7 @@ func (x *Envelope) String() string {
 func (*Envelope) ProtoMessage() {}
 
 func (x *Envelope) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_register_registerpb_register_proto_msgTypes[14]
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1168,7 +1268,7 @@ func (x *Envelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Envelope.ProtoReflect.Descriptor instead.
 func (*Envelope) Descriptor() ([]byte, []int) {
-	return file_internal_register_registerpb_register_proto_rawDescGZIP(), []int{14}
+	return file_internal_register_registerpb_register_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Envelope) GetGroup() uint64 {
@@ -1211,7 +1311,7 @@ type View struct {
 
 func (x *View) Reset() {
 	*x = View{}
-	mi := &file_internal_register_registerpb_register_proto_msgTypes[15]
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1223,7 +1323,7 @@ func (x *View) String() string {
 func (*View) ProtoMessage() {}
 
 func (x *View) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_register_registerpb_register_proto_msgTypes[15]
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1236,7 +1336,7 @@ func (x *View) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use View.ProtoReflect.Descriptor instead.
 func (*View) Descriptor() ([]byte, []int) {
-	return file_internal_register_registerpb_register_proto_rawDescGZIP(), []int{15}
+	return file_internal_register_registerpb_register_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *View) GetIdentity() string {
@@ -1305,7 +1405,7 @@ type Question struct {
 
 func (x *Question) Reset() {
 	*x = Question{}
-	mi := &file_internal_register_registerpb_register_proto_msgTypes[16]
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1317,7 +1417,7 @@ func (x *Question) String() string {
 func (*Question) ProtoMessage() {}
 
 func (x *Question) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_register_registerpb_register_proto_msgTypes[16]
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1330,7 +1430,7 @@ func (x *Question) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Question.ProtoReflect.Descriptor instead.
 func (*Question) Descriptor() ([]byte, []int) {
-	return file_internal_register_registerpb_register_proto_rawDescGZIP(), []int{16}
+	return file_internal_register_registerpb_register_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Question) GetNumber() uint64 {
@@ -1357,7 +1457,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_internal_register_registerpb_register_proto_msgTypes[17]
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1369,7 +1469,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_register_registerpb_register_proto_msgTypes[17]
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1382,7 +1482,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_internal_register_registerpb_register_proto_rawDescGZIP(), []int{17}
+	return file_internal_register_registerpb_register_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Standing) GetQuestion() uint64 {
@@ -1431,7 +1531,7 @@ type ChangeRequest struct {
 
 func (x *ChangeRequest) Reset() {
 	*x = ChangeRequest{}
-	mi := &file_internal_register_registerpb_register_proto_msgTypes[18]
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1443,7 +1543,7 @@ func (x *ChangeRequest) String() string {
 func (*ChangeRequest) ProtoMessage() {}
 
 func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_register_registerpb_register_proto_msgTypes[18]
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1456,7 +1556,7 @@ func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_register_registerpb_register_proto_rawDescGZIP(), []int{18}
+	return file_internal_register_registerpb_register_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ChangeRequest) GetAddress() string {
@@ -1519,11 +1619,21 @@ const file_internal_register_registerpb_register_proto_rawDesc = "" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x18\n" +
 	"\amembers\x18\x04 \x03(\tR\amembers\x12-\n" +
 	"\x05state\x18\x05 \x01(\v2\x17.coppice.register.StateR\x05state\x12\x18\n" +
-	"\aholders\x18\x06 \x03(\tR\aholders\"i\n" +
+	"\aholders\x18\x06 \x03(\tR\aholders\"\xa7\x01\n" +
 	"\x06Record\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12\x1a\n" +
 	"\bpromised\x18\x02 \x01(\x04R\bpromised\x12'\n" +
-	"\x03tip\x18\x03 \x01(\v2\x15.coppice.register.TipR\x03tip\"\x83\x01\n" +
+	"\x03tip\x18\x03 \x01(\v2\x15.coppice.register.TipR\x03tip\x12<\n" +
+	"\n" +
+	"admissions\x18\x04 \x01(\v2\x1c.coppice.register.AdmissionsR\n" +
+	"admissions\"\xa7\x01\n" +
+	"\n" +
+	"Admissions\x12C\n" +
+	"\amembers\x18\x01 \x03(\v2).coppice.register.Admissions.MembersEntryR\amembers\x12\x18\n" +
+	"\aanybody\x18\x02 \x01(\x04R\aanybody\x1a:\n" +
+	"\fMembersEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\aR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x83\x01\n" +
 	"\vFinalRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x120\n" +
@@ -1536,7 +1646,7 @@ const file_internal_register_registerpb_register_proto_rawDesc = "" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x16\n" +
 	"\x06ballot\x18\x02 \x01(\x04R\x06ballot\"(\n" +
 	"\fVouchRequest\x12\x18\n" +
-	"\astopped\x18\x01 \x03(\tR\astopped\"\x9d\x04\n" +
+	"\astopped\x18\x01 \x03(\tR\astopped\"\xd3\x04\n" +
 	"\x06Report\x120\n" +
 	"\x06record\x18\x01 \x01(\v2\x18.coppice.register.RecordR\x06record\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x18\n" +
@@ -1558,18 +1668,23 @@ const file_internal_register_registerpb_register_proto_rawDesc = "" +
 	"\x06format\x18\x19 \x01(\rR\x06format\x12\x18\n" +
 	"\astalled\x18\x1a \x01(\bR\astalled\x12\x18\n" +
 	"\avouched\x18\x1b \x01(\bR\avouched\x12!\n" +
-	"\fmatched_memo\x18\x1c \x01(\bR\vmatchedMemo\"\xcd\x01\n" +
+	"\fmatched_memo\x18\x1c \x01(\bR\vmatchedMemo\x12\x16\n" +
+	"\x06proven\x18\x1d \x01(\bR\x06proven\x12\x1c\n" +
+	"\trecalling\x18\x1e \x01(\bR\trecalling\"\xcd\x01\n" +
 	"\x05Speed\x12O\n" +
 	"\x0eround_trips_us\x18\x01 \x03(\v2).coppice.register.Speed.RoundTripsUsEntryR\froundTripsUs\x12\x17\n" +
 	"\async_us\x18\x02 \x01(\x04R\x06syncUs\x12\x19\n" +
 	"\bgave_way\x18\x03 \x01(\tR\agaveWay\x1a?\n" +
 	"\x11RoundTripsUsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"^\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x9c\x01\n" +
 	"\x06Ballot\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12 \n" +
-	"\vcoordinator\x18\x03 \x01(\tR\vcoordinator\"\xd4\x01\n" +
+	"\vcoordinator\x18\x03 \x01(\tR\vcoordinator\x12<\n" +
+	"\n" +
+	"admissions\x18\x04 \x01(\v2\x1c.coppice.register.AdmissionsR\n" +
+	"admissions\"\x92\x02\n" +
 	"\rConfiguration\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
 	"\x06ballot\x18\x02 \x01(\x04R\x06ballot\x12\x18\n" +
@@ -1577,7 +1692,10 @@ const file_internal_register_registerpb_register_proto_rawDesc = "" +
 	"\fincarnations\x18\x04 \x03(\x06R\fincarnations\x12-\n" +
 	"\x05state\x18\x05 \x01(\v2\x17.coppice.register.StateR\x05state\x12\x14\n" +
 	"\x05first\x18\x06 \x01(\tR\x05first\x12\x18\n" +
-	"\alineage\x18\a \x01(\x06R\alineage\"R\n" +
+	"\alineage\x18\a \x01(\x06R\alineage\x12<\n" +
+	"\n" +
+	"admissions\x18\b \x01(\v2\x1c.coppice.register.AdmissionsR\n" +
+	"admissions\"R\n" +
 	"\bEnvelope\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\fR\amessage\x12\x16\n" +
@@ -1634,7 +1752,7 @@ func file_internal_register_registerpb_register_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_register_registerpb_register_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_register_registerpb_register_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_internal_register_registerpb_register_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_register_registerpb_register_proto_goTypes = []any{
 	(Result_Outcome)(0),    // 0: coppice.register.Result.Outcome
 	(*Empty)(nil),          // 1: coppice.register.Empty
@@ -1643,69 +1761,75 @@ var file_internal_register_registerpb_register_proto_goTypes = []any{
 	(*Result)(nil),         // 4: coppice.register.Result
 	(*Tip)(nil),            // 5: coppice.register.Tip
 	(*Record)(nil),         // 6: coppice.register.Record
-	(*FinalRecord)(nil),    // 7: coppice.register.FinalRecord
-	(*ReclaimRequest)(nil), // 8: coppice.register.ReclaimRequest
-	(*VoidRequest)(nil),    // 9: coppice.register.VoidRequest
-	(*VouchRequest)(nil),   // 10: coppice.register.VouchRequest
-	(*Report)(nil),         // 11: coppice.register.Report
-	(*Speed)(nil),          // 12: coppice.register.Speed
-	(*Ballot)(nil),         // 13: coppice.register.Ballot
-	(*Configuration)(nil),  // 14: coppice.register.Configuration
-	(*Envelope)(nil),       // 15: coppice.register.Envelope
-	(*View)(nil),           // 16: coppice.register.View
-	(*Question)(nil),       // 17: coppice.register.Question
-	(*Standing)(nil),       // 18: coppice.register.Standing
-	(*ChangeRequest)(nil),  // 19: coppice.register.ChangeRequest
-	nil,                    // 20: coppice.register.Speed.RoundTripsUsEntry
+	(*Admissions)(nil),     // 7: coppice.register.Admissions
+	(*FinalRecord)(nil),    // 8: coppice.register.FinalRecord
+	(*ReclaimRequest)(nil), // 9: coppice.register.ReclaimRequest
+	(*VoidRequest)(nil),    // 10: coppice.register.VoidRequest
+	(*VouchRequest)(nil),   // 11: coppice.register.VouchRequest
+	(*Report)(nil),         // 12: coppice.register.Report
+	(*Speed)(nil),          // 13: coppice.register.Speed
+	(*Ballot)(nil),         // 14: coppice.register.Ballot
+	(*Configuration)(nil),  // 15: coppice.register.Configuration
+	(*Envelope)(nil),       // 16: coppice.register.Envelope
+	(*View)(nil),           // 17: coppice.register.View
+	(*Question)(nil),       // 18: coppice.register.Question
+	(*Standing)(nil),       // 19: coppice.register.Standing
+	(*ChangeRequest)(nil),  // 20: coppice.register.ChangeRequest
+	nil,                    // 21: coppice.register.Admissions.MembersEntry
+	nil,                    // 22: coppice.register.Speed.RoundTripsUsEntry
 }
 var file_internal_register_registerpb_register_proto_depIdxs = []int32{
 	0,  // 0: coppice.register.Result.outcome:type_name -> coppice.register.Result.Outcome
 	2,  // 1: coppice.register.Tip.state:type_name -> coppice.register.State
 	5,  // 2: coppice.register.Record.tip:type_name -> coppice.register.Tip
-	6,  // 3: coppice.register.FinalRecord.record:type_name -> coppice.register.Record
-	6,  // 4: coppice.register.Report.record:type_name -> coppice.register.Record
-	12, // 5: coppice.register.Report.speed:type_name -> coppice.register.Speed
-	20, // 6: coppice.register.Speed.round_trips_us:type_name -> coppice.register.Speed.RoundTripsUsEntry
-	2,  // 7: coppice.register.Configuration.state:type_name -> coppice.register.State
-	2,  // 8: coppice.register.View.state:type_name -> coppice.register.State
-	16, // 9: coppice.register.Standing.view:type_name -> coppice.register.View
-	1,  // 10: coppice.register.Register.Read:input_type -> coppice.register.Empty
-	17, // 11: coppice.register.Register.Canvass:input_type -> coppice.register.Question
-	1,  // 12: coppice.register.Register.ReadCarried:input_type -> coppice.register.Empty
-	3,  // 13: coppice.register.Register.Propose:input_type -> coppice.register.Command
-	1,  // 14: coppice.register.Register.Watch:input_type -> coppice.register.Empty
-	19, // 15: coppice.register.Register.Change:input_type -> coppice.register.ChangeRequest
-	1,  // 16: coppice.register.Register.Describe:input_type -> coppice.register.Empty
-	1,  // 17: coppice.register.Register.Ping:input_type -> coppice.register.Empty
-	6,  // 18: coppice.register.Register.Found:input_type -> coppice.register.Record
-	13, // 19: coppice.register.Register.Promise:input_type -> coppice.register.Ballot
-	14, // 20: coppice.register.Register.Install:input_type -> coppice.register.Configuration
-	7,  // 21: coppice.register.Register.Deposit:input_type -> coppice.register.FinalRecord
-	8,  // 22: coppice.register.Register.Reclaim:input_type -> coppice.register.ReclaimRequest
-	9,  // 23: coppice.register.Register.Void:input_type -> coppice.register.VoidRequest
-	10, // 24: coppice.register.Register.Vouch:input_type -> coppice.register.VouchRequest
-	15, // 25: coppice.register.Register.Deliver:input_type -> coppice.register.Envelope
-	16, // 26: coppice.register.Register.Read:output_type -> coppice.register.View
-	18, // 27: coppice.register.Register.Canvass:output_type -> coppice.register.Standing
-	2,  // 28: coppice.register.Register.ReadCarried:output_type -> coppice.register.State
-	4,  // 29: coppice.register.Register.Propose:output_type -> coppice.register.Result
-	16, // 30: coppice.register.Register.Watch:output_type -> coppice.register.View
-	4,  // 31: coppice.register.Register.Change:output_type -> coppice.register.Result
-	11, // 32: coppice.register.Register.Describe:output_type -> coppice.register.Report
-	12, // 33: coppice.register.Register.Ping:output_type -> coppice.register.Speed
-	1,  // 34: coppice.register.Register.Found:output_type -> coppice.register.Empty
-	11, // 35: coppice.register.Register.Promise:output_type -> coppice.register.Report
-	1,  // 36: coppice.register.Register.Install:output_type -> coppice.register.Empty
-	1,  // 37: coppice.register.Register.Deposit:output_type -> coppice.register.Empty
-	7,  // 38: coppice.register.Register.Reclaim:output_type -> coppice.register.FinalRecord
-	1,  // 39: coppice.register.Register.Void:output_type -> coppice.register.Empty
-	4,  // 40: coppice.register.Register.Vouch:output_type -> coppice.register.Result
-	1,  // 41: coppice.register.Register.Deliver:output_type -> coppice.register.Empty
-	26, // [26:42] is the sub-list for method output_type
-	10, // [10:26] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	7,  // 3: coppice.register.Record.admissions:type_name -> coppice.register.Admissions
+	21, // 4: coppice.register.Admissions.members:type_name -> coppice.register.Admissions.MembersEntry
+	6,  // 5: coppice.register.FinalRecord.record:type_name -> coppice.register.Record
+	6,  // 6: coppice.register.Report.record:type_name -> coppice.register.Record
+	13, // 7: coppice.register.Report.speed:type_name -> coppice.register.Speed
+	22, // 8: coppice.register.Speed.round_trips_us:type_name -> coppice.register.Speed.RoundTripsUsEntry
+	7,  // 9: coppice.register.Ballot.admissions:type_name -> coppice.register.Admissions
+	2,  // 10: coppice.register.Configuration.state:type_name -> coppice.register.State
+	7,  // 11: coppice.register.Configuration.admissions:type_name -> coppice.register.Admissions
+	2,  // 12: coppice.register.View.state:type_name -> coppice.register.State
+	17, // 13: coppice.register.Standing.view:type_name -> coppice.register.View
+	1,  // 14: coppice.register.Register.Read:input_type -> coppice.register.Empty
+	18, // 15: coppice.register.Register.Canvass:input_type -> coppice.register.Question
+	1,  // 16: coppice.register.Register.ReadCarried:input_type -> coppice.register.Empty
+	3,  // 17: coppice.register.Register.Propose:input_type -> coppice.register.Command
+	1,  // 18: coppice.register.Register.Watch:input_type -> coppice.register.Empty
+	20, // 19: coppice.register.Register.Change:input_type -> coppice.register.ChangeRequest
+	1,  // 20: coppice.register.Register.Describe:input_type -> coppice.register.Empty
+	1,  // 21: coppice.register.Register.Ping:input_type -> coppice.register.Empty
+	6,  // 22: coppice.register.Register.Found:input_type -> coppice.register.Record
+	14, // 23: coppice.register.Register.Promise:input_type -> coppice.register.Ballot
+	15, // 24: coppice.register.Register.Install:input_type -> coppice.register.Configuration
+	8,  // 25: coppice.register.Register.Deposit:input_type -> coppice.register.FinalRecord
+	9,  // 26: coppice.register.Register.Reclaim:input_type -> coppice.register.ReclaimRequest
+	10, // 27: coppice.register.Register.Void:input_type -> coppice.register.VoidRequest
+	11, // 28: coppice.register.Register.Vouch:input_type -> coppice.register.VouchRequest
+	16, // 29: coppice.register.Register.Deliver:input_type -> coppice.register.Envelope
+	17, // 30: coppice.register.Register.Read:output_type -> coppice.register.View
+	19, // 31: coppice.register.Register.Canvass:output_type -> coppice.register.Standing
+	2,  // 32: coppice.register.Register.ReadCarried:output_type -> coppice.register.State
+	4,  // 33: coppice.register.Register.Propose:output_type -> coppice.register.Result
+	17, // 34: coppice.register.Register.Watch:output_type -> coppice.register.View
+	4,  // 35: coppice.register.Register.Change:output_type -> coppice.register.Result
+	12, // 36: coppice.register.Register.Describe:output_type -> coppice.register.Report
+	13, // 37: coppice.register.Register.Ping:output_type -> coppice.register.Speed
+	1,  // 38: coppice.register.Register.Found:output_type -> coppice.register.Empty
+	12, // 39: coppice.register.Register.Promise:output_type -> coppice.register.Report
+	1,  // 40: coppice.register.Register.Install:output_type -> coppice.register.Empty
+	1,  // 41: coppice.register.Register.Deposit:output_type -> coppice.register.Empty
+	8,  // 42: coppice.register.Register.Reclaim:output_type -> coppice.register.FinalRecord
+	1,  // 43: coppice.register.Register.Void:output_type -> coppice.register.Empty
+	4,  // 44: coppice.register.Register.Vouch:output_type -> coppice.register.Result
+	1,  // 45: coppice.register.Register.Deliver:output_type -> coppice.register.Empty
+	30, // [30:46] is the sub-list for method output_type
+	14, // [14:30] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_register_registerpb_register_proto_init() }
@@ -1719,7 +1843,7 @@ func file_internal_register_registerpb_register_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_register_registerpb_register_proto_rawDesc), len(file_internal_register_registerpb_register_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

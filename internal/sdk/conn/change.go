@@ -31,14 +31,22 @@ func Change[S, Req, Resp any](
 ) (resp *Resp, err error) {
 	var attempts Attempts
 	inDoubt := false
-	err = c.Call(ctx, func(ctx context.Context, conn grpc.ClientConnInterface) (err error) {
+	err = c.link.retry(ctx, func(ctx context.Context, s *session) *api.Error {
+		var since uint64
 		if !inDoubt {
 			attempts = Attempts{}
+			var failure *api.Error
+			since, failure = s.freshVersion(ctx)
+			if failure != nil {
+				return failure
+			}
 		}
-		resp, err = call(bind(conn), attempts.Next(ctx, c.link.newest.Load()), req)
-		unanswered := api.CodeOf(err).Transient() && len(status.Convert(err).Details()) == 0
-		inDoubt = inDoubt || unanswered || api.CodeOf(err) == api.Code_UNKNOWN
-		return err
+		return s.call(attempts.Next(ctx, since), func(ctx context.Context, conn grpc.ClientConnInterface) (err error) {
+			resp, err = call(bind(conn), ctx, req)
+			unanswered := api.CodeOf(err).Transient() && len(status.Convert(err).Details()) == 0
+			inDoubt = inDoubt || unanswered || api.CodeOf(err) == api.Code_UNKNOWN
+			return err
+		})
 	})
 	if err != nil && inDoubt {
 		return nil, api.Errorf(api.Code_UNKNOWN, "", "%v", err)

@@ -46,7 +46,7 @@ type claimTable struct {
 
 	// See holds.go.
 	holds      map[*hold]bool
-	kinds      map[holdKind]int
+	standings  [lost + 1]int // This counts the holds, so that a write need not look at each.
 	flights    map[*boundWrite]bool
 	unanswered uint64        // This counts the attempts to resume a lock that have had no verdict.
 	news       chan struct{} // Unless it is nil, it is closed after the next attempt.
@@ -147,7 +147,7 @@ func (t *claimTable) end(lease *ClaimLease) {
 		switch {
 		case h.standing != firm:
 		case h.lock != nil && h.lock.conn.polls.Load():
-			t.recount(h, holdKind{h.user, lapsed})
+			t.recount(h, lapsed)
 			go h.lock.resume(h)
 		default:
 			t.lose(h)
@@ -157,7 +157,7 @@ func (t *claimTable) end(lease *ClaimLease) {
 
 // JoinLease returns the lease for a new claim, which it counts. The claim must leave it again.
 func (c *Conn) JoinLease(ctx context.Context) (*ClaimLease, error) {
-	if err := c.awaitUnfenced(ctx, UsersOf(ctx)); err != nil {
+	if err := c.awaitUnfenced(ctx); err != nil {
 		return nil, err
 	}
 	return c.joinLease(ctx)

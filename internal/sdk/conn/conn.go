@@ -13,6 +13,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -102,6 +103,15 @@ func (c *Conn) Options() Options { return c.link.config }
 
 // Servers returns the addresses of the servers that were given or have been discovered.
 func (c *Conn) Servers() []string { return c.link.known() }
+
+// ServersToDial returns the addresses for a new client of the same tree: those that were given, and those of the last hello.
+func (c *Conn) ServersToDial() []string {
+	l := c.link
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	given := func(address string) bool { return slices.Contains(l.config.Servers, address) }
+	return slices.Concat(l.config.Servers, slices.DeleteFunc(slices.Clone(l.named), given))
+}
 
 // Seen returns the newest version that this identity has been answered at.
 func (c *Conn) Seen() uint64 { return c.seen.Load() }

@@ -34,12 +34,16 @@ type health struct {
 	pingDue bool      // the sender has yet to send it
 	silent  bool      // the ping went unanswered; any frame clears this
 	shunned bool      // draining or of no use, for good
+
+	pong chan struct{} // If it is set, a frame is awaited for its own sake, and closes it.
 }
 
-func (s *session) awaiting() bool { return len(s.queue)+len(s.sent)+s.streams > 0 }
+func (s *session) awaiting() bool { return len(s.queue)+len(s.sent)+s.streams > 0 || s.pong != nil }
 
 // pressing reports whether an answer is awaited that the server is not meant to hold back.
-func (s *session) pressing() bool { return len(s.queue)+len(s.sent)+s.streams > s.polls }
+func (s *session) pressing() bool {
+	return len(s.queue)+len(s.sent)+s.streams > s.polls || s.pong != nil
+}
 
 // slack is what the server last asked for in Responses.slack_ms.
 func (s *session) slack() time.Duration {
@@ -59,6 +63,11 @@ func (s *session) expect(held time.Duration) {
 
 func (s *session) hear() {
 	s.heard, s.pinged, s.silent = time.Now(), false, false
+	s.framedAt.Store(s.heard.UnixNano())
+	if s.pong != nil {
+		close(s.pong)
+		s.pong = nil
+	}
 }
 
 func (s *session) checkIn(d time.Duration) {
@@ -122,6 +131,10 @@ func (s *session) awaitDoubt() {
 	for s.well() {
 		select {
 		case <-s.doubted:
+		case <-time.After(idlePing):
+			if s.quietFor(freshFor) {
+				s.ping()
+			}
 		case <-s.ctx.Done():
 			s.end(errClosed())
 		}

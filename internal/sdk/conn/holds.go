@@ -1,7 +1,7 @@
 package conn
 
-// Nothing says which writes a lock is meant to protect, so it binds all that are made for its holder's user. A client
-// that serves one user names none, and each of its locks then binds every write.
+// Nothing says which writes a lock is meant to protect, so it binds all of its client's. Not even their users tell them
+// apart: root under "flock LOCK sudo" makes the calls of any other job of root's.
 //
 //	         its lease ends               the servers refuse
 //	firm ─────────────────────▶ lapsed ─────────────────────▶ lost
@@ -18,37 +18,12 @@ import (
 	"context"
 	"errors"
 	"maps"
-	"slices"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/lockranges"
 )
 
-// users are those for whom a write is made. If there are none, it may be anybody's.
-type users []uint32
-
-type authorsKey struct{}
-
-// WithAuthors returns a context whose writes carry the work of some users, beside that of its own. NoUser is anybody.
-func WithAuthors(ctx context.Context, authors []uint32) context.Context {
-	return context.WithValue(ctx, authorsKey{}, users(authors))
-}
-
-// UsersOf returns what WithAuthors and WithUser were given. If that is nothing, a write may be anybody's.
-func UsersOf(ctx context.Context) []uint32 {
-	authors, _ := ctx.Value(authorsKey{}).(users)
-	if user, ok := ctx.Value(userKey{}).(uint32); ok && user != NoUser {
-		return append(slices.Clip(authors), user)
-	}
-	return authors
-}
-
-// Binds reports whether a user's lock binds a write that is made for some users.
-func Binds(holder uint32, writers []uint32) bool {
-	return holder == NoUser || len(writers) == 0 || slices.Contains(writers, holder) || slices.Contains(writers, NoUser)
-}
-
-// standing is what is known of a hold. Of several that bind a write, the highest counts.
+// standing is what is known of a hold. Of several, the highest counts.
 type standing int
 
 const (
@@ -60,92 +35,59 @@ const (
 
 // hold is one lock, from its first range until it has none and its Fences are closed. It is under the table's mutex.
 type hold struct {
-	holdKind
-	lease *ClaimLease
-	lock  *Lock // It is nil once the owner holds nothing.
-	refs  int   // This counts the lock, and the Fences.
-}
-
-// holdKind is what holds are counted by, so that a write need not look at each.
-type holdKind struct {
-	user     uint32
 	standing standing
+	lease    *ClaimLease
+	lock     *Lock // It is nil once the owner holds nothing.
+	refs     int   // This counts the lock, and the Fences.
 }
 
 // boundWrite is a write that some hold binds. It is in flight until it has ended. It is under the table's mutex.
 type boundWrite struct {
-	users    users
 	lease    *ClaimLease // It was last sent under this, or would have been.
 	outlived bool        // A lock that bound it has been lost or diminished.
 	landed   chan struct{}
 }
 
-// ErrLockLost is why the writes of a user who has lost a lock fail. It matches FENCED.
+// ErrLockLost is why the writes of a client that has lost a lock fail. It matches FENCED.
 var ErrLockLost = api.Errorf(api.Code_FENCED, "",
-	"this client was out of reach for too long, or a recovery undid a lock, and it can change nothing until it has given its locks up")
+	"this client was out of reach for too long, or a recovery or a removal ended a lock, and it can change nothing until it has given its locks up")
 
-// Fenced reports whether the client knows that any user has lost a lock, and has not given it up yet.
-func (c *Conn) Fenced() bool { return c.FencedFor(nil) }
-
-// FencedFor is Fenced for the locks that bind some users.
-func (c *Conn) FencedFor(writers []uint32) bool {
+// Fenced reports whether the client knows that it has lost a lock, and has not given that up yet.
+func (c *Conn) Fenced() bool {
 	if !c.claims.used.Load() {
 		return false
 	}
 	c.claims.mu.Lock()
 	defer c.claims.mu.Unlock()
-	return c.claims.standingOf(writers) == lost
-}
-
-// SetUser says whose writes the lock binds. At first that is NoUser, which means everybody's.
-// While anything is held, it can only be changed to that.
-func (l *Lock) SetUser(user uint32) {
-	t := &l.conn.claims
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if l.holding != nil && user != l.user {
-		user = NoUser
-		t.recount(l.holding, holdKind{user, l.holding.standing})
-	}
-	l.user = user
-}
-
-// User returns whose writes the lock binds.
-func (l *Lock) User() uint32 {
-	l.conn.claims.mu.Lock()
-	defer l.conn.claims.mu.Unlock()
-	return l.user
+	return c.claims.worstStanding() == lost
 }
 
 // The methods from here to await need the table's mutex.
 
-func (t *claimTable) standingOf(writers users) (worst standing) {
-	for kind := range t.kinds {
-		if Binds(kind.user, writers) {
-			worst = max(worst, kind.standing)
+func (t *claimTable) worstStanding() standing {
+	for s := lost; s > unbound; s-- {
+		if t.standings[s] > 0 {
+			return s
 		}
 	}
-	return worst
+	return unbound
 }
 
-// recount gives a hold another kind. The zero kind is not counted.
-func (t *claimTable) recount(h *hold, kind holdKind) {
+// recount gives a hold another standing. One that is unbound is not counted.
+func (t *claimTable) recount(h *hold, now standing) {
 	if t.holds == nil {
-		t.holds, t.kinds = map[*hold]bool{}, map[holdKind]int{}
+		t.holds = map[*hold]bool{}
 	}
 	if h.standing != unbound {
-		t.kinds[h.holdKind]--
-		if t.kinds[h.holdKind] == 0 {
-			delete(t.kinds, h.holdKind)
-		}
+		t.standings[h.standing]--
 		delete(t.holds, h)
 	}
 	if h.standing == lapsed {
 		t.tellWaiters()
 	}
-	h.holdKind = kind
-	if h.standing != unbound {
-		t.kinds[kind]++
+	h.standing = now
+	if now != unbound {
+		t.standings[now]++
 		t.holds[h] = true
 	}
 }
@@ -158,22 +100,22 @@ func (t *claimTable) tellWaiters() {
 }
 
 func (t *claimTable) lose(h *hold) {
-	t.recount(h, holdKind{h.user, lost})
-	t.diminish(h)
+	t.recount(h, lost)
+	t.diminish()
 }
 
 // diminish notes that a hold no longer protects all that it did.
-func (t *claimTable) diminish(h *hold) {
+func (t *claimTable) diminish() {
 	t.diminished++
 	for f := range t.flights {
-		f.outlived = f.outlived || Binds(h.user, f.users)
+		f.outlived = true
 	}
 }
 
 func (t *claimTable) unref(h *hold) {
 	h.refs--
 	if h.refs == 0 {
-		t.recount(h, holdKind{})
+		t.recount(h, unbound)
 	}
 }
 
@@ -181,13 +123,13 @@ func (t *claimTable) unref(h *hold) {
 func (l *Lock) setHeld(ranges []*api.LockRange) {
 	t, h := &l.conn.claims, l.holding
 	if h != nil && !lockranges.Covers(ranges, l.held) {
-		t.diminish(h)
+		t.diminish()
 	}
 	l.held = ranges
 	switch {
 	case h == nil && len(ranges) > 0:
 		l.holding = &hold{lease: l.lease, lock: l, refs: 1}
-		t.recount(l.holding, holdKind{l.user, firm})
+		t.recount(l.holding, firm)
 	case h != nil && len(ranges) == 0:
 		l.holding, h.lock = nil, nil
 		if h.standing == lapsed {
@@ -197,11 +139,11 @@ func (l *Lock) setHeld(ranges []*api.LockRange) {
 	}
 }
 
-func (t *claimTable) takeOff(writers users) *boundWrite {
+func (t *claimTable) takeOff() *boundWrite {
 	if t.flights == nil {
 		t.flights = map[*boundWrite]bool{}
 	}
-	f := &boundWrite{users: writers, lease: t.lease, landed: make(chan struct{})}
+	f := &boundWrite{lease: t.lease, landed: make(chan struct{})}
 	t.flights[f] = true
 	return f
 }
@@ -238,9 +180,9 @@ func (c *Conn) await(ctx context.Context, check func() standing) (standing, erro
 	return lapsed, GaveUp(ctx, api.Errorf(api.Code_UNAVAILABLE, "", "a lock that has lapsed is yet to be resumed"))
 }
 
-// awaitUnfenced fails unless some users may write.
-func (c *Conn) awaitUnfenced(ctx context.Context, writers users) error {
-	now, err := c.await(ctx, func() standing { return c.claims.standingOf(writers) })
+// awaitUnfenced fails unless the client may write.
+func (c *Conn) awaitUnfenced(ctx context.Context) error {
+	now, err := c.await(ctx, c.claims.worstStanding)
 	if now == lost {
 		return ErrLockLost
 	}
@@ -275,14 +217,14 @@ func (c *Conn) BeginWrite(ctx context.Context) (_ context.Context, end func()) {
 	if ctx.Value(flightKey{}) != nil {
 		return ctx, func() {}
 	}
-	t, writers := &c.claims, UsersOf(ctx)
+	t := &c.claims
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	now := t.standingOf(writers)
+	now := t.worstStanding()
 	if now == unbound {
 		return ctx, func() {}
 	}
-	f := t.takeOff(writers)
+	f := t.takeOff()
 	if now == lost {
 		f.lease, f.outlived = nil, true
 	}
@@ -291,7 +233,7 @@ func (c *Conn) BeginWrite(ctx context.Context) (_ context.Context, end func()) {
 
 // applyFenced is Do, for a client that may have a claim lease.
 func (c *Conn) applyFenced(ctx context.Context, r Request) (*api.Outcome, error) {
-	t, writers := &c.claims, UsersOf(ctx)
+	t := &c.claims
 	f, begun := ctx.Value(flightKey{}).(*boundWrite)
 	if !begun {
 		defer func() { t.land(f) }()
@@ -300,9 +242,9 @@ func (c *Conn) applyFenced(ctx context.Context, r Request) (*api.Outcome, error)
 	for {
 		var lease *ClaimLease
 		now, err := c.await(ctx, func() standing {
-			now := t.standingOf(writers)
+			now := t.worstStanding()
 			if f == nil && (now == firm || now == lapsed) {
-				f = t.takeOff(writers)
+				f = t.takeOff()
 			}
 			if f != nil && f.outlived && (f.lease == nil || f.lease.ended) {
 				return lost
@@ -346,9 +288,7 @@ func (l *Lock) noteFlights() {
 	t.diminished++
 	maps.DeleteFunc(l.flights, func(f *boundWrite, _ bool) bool { return !t.flights[f] })
 	for f := range t.flights {
-		if Binds(l.user, f.users) {
-			l.flights[f] = true
-		}
+		l.flights[f] = true
 	}
 }
 
@@ -369,7 +309,7 @@ func (l *Lock) awaitFlights(ctx context.Context) error {
 	return nil
 }
 
-// Fence keeps a user's writes under the lease of a lock that is no longer held. If the lease ends, they
+// Fence keeps a client's writes under the lease of a lock that is no longer held. If the lease ends, they
 // fail with FENCED until the Fence is closed. It is for a caller who has work left that was done under
 // the lock, and whose Release may go unanswered. It is not safe for concurrent use.
 type Fence struct {
@@ -405,7 +345,7 @@ func (f *Fence) Check(ctx context.Context) error {
 	}
 }
 
-// Close lets the user write again, whatever has become of the lease.
+// Close lets the client write again, whatever has become of the lease.
 func (f *Fence) Close() {
 	if f.hold != nil {
 		f.conn.claims.locked(func() { f.conn.claims.unref(f.hold) })

@@ -80,9 +80,9 @@ func (l *Lock) Settled() bool {
 }
 
 // AssumeLock returns a lingering lock that has come with an Identity.
-func (c *Conn) AssumeLock(flock bool, claim uint64, user uint32, held []*api.LockRange) *Lock {
+func (c *Conn) AssumeLock(flock bool, claim uint64, held []*api.LockRange) *Lock {
 	l := c.NewLingeringLock(flock)
-	l.number, l.user = claim, user
+	l.number = claim
 	if len(held) == 0 {
 		return l
 	}

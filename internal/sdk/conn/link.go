@@ -58,7 +58,7 @@ type link struct {
 	horizon   watermark                 // The history keeps no version before this.
 	head      atomic.Pointer[api.Head]  // This is the newest that a server has told of.
 	full      atomic.Pointer[api.Error] // This is the last refusal for want of room in the bucket.
-	oldPins   oldPins
+	pins      pins
 	timeout   timeout
 	prober    prober
 	spare     spareCalls
@@ -89,7 +89,7 @@ func newLink(config Options) *link {
 	l.ctx, l.stop = context.WithCancel(context.Background())
 	l.knocks.Store(uint64(rand.Uint32()))
 	l.upkeeper = newConn(l)
-	l.oldPins.pins = map[uint64]*oldPin{}
+	l.pins.versions = map[uint64]*readVersion{}
 	for _, address := range config.Servers {
 		if !slices.Contains(l.servers, address) {
 			l.servers = append(l.servers, address)
@@ -104,7 +104,7 @@ func newLink(config Options) *link {
 }
 
 func (l *link) close() {
-	l.oldPins.releaseIdle(0)
+	l.dropIdlePins(0)
 	l.stop()
 	<-l.done
 }

@@ -1,6 +1,7 @@
 package conn
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -19,13 +20,14 @@ type Lock struct {
 	number uint64
 	waiter chan struct{} // It holds a token while a call waits. The servers keep one wait for each owner.
 
-	mu      LongMutex            // It is held during a write, but not during a wait.
-	lease   *ClaimLease          // It is nil unless the servers may know of the lock. It is changed as held is.
-	held    []*api.LockRange     // Changing it takes the mutex of the client's claims as well.
-	changes uint64               // How many changes have been sent. Each ends the wait that the one before began.
-	awaited uint64               // A call is waiting for this change to be granted, unless it is 0.
-	unsure  bool                 // The servers may have something other than held, or a wait.
-	flights map[*boundWrite]bool // The next change waits for these.
+	mu        LongMutex            // It is held during a write, but not during a wait.
+	lease     *ClaimLease          // It is nil unless the servers may know of the lock. It is changed as held is.
+	held      []*api.LockRange     // Changing it takes the mutex of the client's claims as well.
+	changes   uint64               // How many changes have been sent. Each ends the wait that the one before began.
+	changedIn uint64               // The last of those that is known to have committed did so in this version.
+	awaited   uint64               // A call is waiting for this change to be granted, unless it is 0.
+	unsure    bool                 // The servers may have something other than held, or a wait.
+	flights   map[*boundWrite]bool // The next change waits for these.
 
 	// See spare.go. These are under mu.
 	granted    []*api.LockRange // The last change that was committed had these ranges.
@@ -35,14 +37,13 @@ type Lock struct {
 	lingers   bool
 	contended time.Time
 	givenUp   []*api.LockRange // See givenup.go.
-	user      uint32           // See holds.go.
 	holding   *hold            // It is nil unless something is held.
 }
 
 // NewLock returns an owner that holds nothing. It costs no request.
 func (c *Conn) NewLock(flock bool) *Lock {
 	return &Lock{
-		conn: c, flock: flock, number: c.claims.numbers.Add(1), user: NoUser,
+		conn: c, flock: flock, number: c.claims.numbers.Add(1),
 		waiter: make(chan struct{}, 1), flights: map[*boundWrite]bool{},
 	}
 }
@@ -53,6 +54,8 @@ type LockRequest struct {
 	Path  string
 	Range *api.LockRange
 	Wait  bool
+	// Place, unless it is nil, is given the version in which a wait began. If it has one already, the wait goes on from there.
+	Place *uint64
 }
 
 // Held returns the ranges that the owner has been granted and has not given up. They must not be changed.
@@ -111,7 +114,7 @@ func (l *Lock) acquireOnce(ctx context.Context, o LockRequest) error {
 		if released && err == nil && !lockranges.Equal(l.held, lockranges.With(l.held, o.Range)) {
 			continue // A release that returned meanwhile must not undo this call.
 		}
-		if errors.Is(err, api.Code_FENCED) && len(l.held) == 0 && !l.conn.FencedFor(users{l.User()}) {
+		if errors.Is(err, api.Code_FENCED) && len(l.held) == 0 && !l.conn.Fenced() {
 			l.unsure = false
 			l.afterCall()
 			continue // The lease ended while nothing depended on it.
@@ -122,10 +125,11 @@ func (l *Lock) acquireOnce(ctx context.Context, o LockRequest) error {
 	}
 }
 
-// request asks for a range once. It is neither granted nor refused if another call has ended its wait.
+// request asks for a range once. It is neither granted nor refused if another call has ended its wait,
+// or if the owner goes by path and the file has left the tree meanwhile.
 func (l *Lock) request(ctx context.Context, o LockRequest) (granted bool, err error) {
 	if len(l.held) == 0 {
-		if err := l.conn.awaitUnfenced(ctx, users{l.User()}); err != nil {
+		if err := l.conn.awaitUnfenced(ctx); err != nil {
 			return false, err
 		}
 	}
@@ -146,7 +150,7 @@ func (l *Lock) request(ctx context.Context, o LockRequest) (granted bool, err er
 	both := lockranges.Strongest(l.held, o.Range)
 	weakens := !lockranges.Equal(both, wanted)
 	if !weakens || !lockranges.Equal(both, l.held) {
-		granted, err := l.obtain(ctx, &api.Lock{Path: o.Path, Ranges: both, Wait: o.Wait}, o.Base)
+		granted, err := l.obtain(ctx, both, o)
 		if !granted {
 			return false, err
 		}
@@ -162,8 +166,10 @@ func (l *Lock) request(ctx context.Context, o LockRequest) (granted bool, err er
 	return true, errors.Join(err, l.hold(wanted))
 }
 
-// obtain asks for at least all that is held, and waits if op says so.
-func (l *Lock) obtain(ctx context.Context, op *api.Lock, base *api.Ref) (granted bool, err error) {
+// obtain asks for at least all that is held, and waits if the request says so.
+func (l *Lock) obtain(ctx context.Context, ranges []*api.LockRange, o LockRequest) (granted bool, err error) {
+	place := cmp.Or(o.Place, new(uint64))
+	op := &api.Lock{Path: o.Path, Ranges: ranges, Wait: o.Wait, WaitedSince: *place}
 	if l.needsRepair() || l.unsure && len(l.held) == 0 {
 		// The servers may still have the owner on another file, or with more than it holds. It would
 		// keep that while it waits, or give it up ahead of the writes that are on their way.
@@ -176,20 +182,22 @@ func (l *Lock) obtain(ctx context.Context, op *api.Lock, base *api.Ref) (granted
 			return granted, err
 		}
 	}
-	if err := l.send(ctx, op, base); err != nil {
+	if err := l.send(ctx, op, o.Base); err != nil {
 		return false, err
 	}
 	if !op.GetWait() {
 		return true, nil
 	}
+	*place = cmp.Or(*place, l.changedIn)
 	lease, changes := l.lease, l.changes
+	inTree := l.number&api.ByPath != 0 && len(l.held) == 0
 	l.awaited = changes
 	l.mu.Unlock()
-	err = l.await(ctx, lease)
+	err = l.await(ctx, lease, inTree)
 	l.mu.Lock()
 	l.awaited = 0
 	l.conn.claims.locked(func() { l.contend() }) // Others may have queued behind it, and no waiter is asked.
-	if l.changes != changes {
+	if l.changes != changes || inTree && errors.Is(err, api.Code_NOT_FOUND) {
 		return false, nil
 	}
 	if err != nil {
@@ -209,7 +217,7 @@ func (l *Lock) send(ctx context.Context, op *api.Lock, base *api.Ref, first ...*
 	op.Flock = l.flock
 	ops := append(first, &api.Op{Base: base, Op: &api.Op_Lock{Lock: op}})
 	generation := l.conn.claims.fence(l.lease).GetGeneration()
-	_, err := l.conn.sendUnder(ctx, l.lease, Request{Ops: ops})
+	outcome, err := l.conn.sendUnder(ctx, l.lease, Request{Ops: ops})
 	if err == nil || errors.Is(err, api.Code_UNKNOWN) {
 		l.changes++
 		l.unsure = err != nil || op.GetWait()
@@ -218,7 +226,7 @@ func (l *Lock) send(ctx context.Context, op *api.Lock, base *api.Ref, first ...*
 	case errors.Is(err, api.Code_BUSY):
 		l.conn.claims.locked(func() { l.contend() })
 	case err == nil:
-		l.granted, l.generation = op.GetRanges(), generation
+		l.granted, l.generation, l.changedIn = op.GetRanges(), generation, outcome.GetVersion()
 		if !op.GetHasSpare() {
 			l.conn.claims.locked(l.dropSpare)
 		}
@@ -246,9 +254,9 @@ func (l *Lock) moveOnce(ctx context.Context, file *api.Ref) error {
 }
 
 // ask returns the owner's state once it no longer waits, or after a few seconds.
-func (l *Lock) ask(ctx context.Context, lease *ClaimLease) (*api.LockState, error) {
+func (l *Lock) ask(ctx context.Context, lease *ClaimLease, inTree bool) (*api.LockState, error) {
 	state, err := l.conn.askLock(ctx, &api.Request{
-		Request: &api.Request_AwaitLock{AwaitLock: &api.AwaitLock{Lease: lease.id, Claim: l.number}},
+		Request: &api.Request_AwaitLock{AwaitLock: &api.AwaitLock{Lease: lease.id, Claim: l.number, InTree: inTree}},
 	})
 	if errors.Is(err, api.Code_FENCED) {
 		l.conn.claims.locked(func() { l.conn.claims.end(lease) })
@@ -258,9 +266,9 @@ func (l *Lock) ask(ctx context.Context, lease *ClaimLease) (*api.LockState, erro
 }
 
 // await returns once the owner no longer waits, because it has been granted the lock or has changed it.
-func (l *Lock) await(ctx context.Context, lease *ClaimLease) error {
+func (l *Lock) await(ctx context.Context, lease *ClaimLease, inTree bool) error {
 	for {
-		state, err := l.ask(ctx, lease)
+		state, err := l.ask(ctx, lease, inTree)
 		// A wait outlasts an outage: Config.Timeout bounds only one answer.
 		outage := api.CodeOf(err).Transient() && ctx.Err() == nil && l.conn.link.ctx.Err() == nil
 		if !outage && !state.GetWaiting() {

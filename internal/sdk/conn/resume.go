@@ -67,7 +67,7 @@ func (l *Lock) takeBack(ctx context.Context, h *hold, old *api.Fence) error {
 	l.dropSpare()
 	l.lease, h.lease = lease, lease
 	if !lease.ended {
-		t.recount(h, holdKind{h.user, firm})
+		t.recount(h, firm)
 	}
 	return nil
 }

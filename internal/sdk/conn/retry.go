@@ -196,10 +196,13 @@ func (p *prober) back() {
 // Call runs any gRPC call on the client's connection, again and again while it
 // fails as unavailable, overloaded or unknown. It must be safe to repeat.
 func (c *Conn) Call(ctx context.Context, call func(context.Context, grpc.ClientConnInterface) error) error {
-	return c.link.retry(ctx, func(ctx context.Context, s *session) *api.Error {
-		defer s.attend()()
-		failure := api.AsError(call(ctx, s.conn))
-		s.judge(ctx, &s.streaks.calls, failure)
-		return failure
-	})
+	return c.link.retry(ctx, func(ctx context.Context, s *session) *api.Error { return s.call(ctx, call) })
+}
+
+// call makes one attempt.
+func (s *session) call(ctx context.Context, call func(context.Context, grpc.ClientConnInterface) error) *api.Error {
+	defer s.attend()()
+	failure := api.AsError(call(ctx, s.conn))
+	s.judge(ctx, &s.streaks.calls, failure)
+	return failure
 }

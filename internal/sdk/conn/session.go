@@ -37,6 +37,8 @@ type session struct {
 	ctx     context.Context // ends with the session
 	cancel  context.CancelFunc
 
+	framedAt atomic.Int64 // The last frame came then, in Unix nanoseconds.
+
 	over    atomic.Bool
 	version watermark // This is the newest that the server has said that it has.
 	slackMs atomic.Uint32
@@ -243,7 +245,7 @@ func (s *session) deliver(frame *api.Responses) {
 	s.link.hear(frame.Head)
 	s.link.newest.raise(frame.Version)
 	if frame.Hello != nil {
-		s.link.historyMs.Store(frame.Hello.HistoryMs)
+		s.link.learnHistory(frame.Hello.HistoryMs)
 		s.link.horizon.raise(frame.Hello.Horizon)
 		s.link.learn(s, frame.Hello)
 	}

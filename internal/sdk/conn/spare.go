@@ -140,7 +140,7 @@ func (l *Lock) linger() bool {
 
 // confirm fails unless the lease has lasted until now. It is a read.
 func (l *Lock) confirm(ctx context.Context) error {
-	_, err := l.ask(ctx, l.lease)
+	_, err := l.ask(ctx, l.lease, false)
 	return err
 }
 

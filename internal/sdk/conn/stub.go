@@ -35,10 +35,10 @@ func (t *Ticket) Stub() *Stub {
 func (c *Conn) NewTicket(ctx context.Context) (*Ticket, error) {
 	t := &Ticket{inDoubt: &api.Write{Client: make([]byte, api.ClientSize), Sequence: 1, Awaited: 1}}
 	_, _ = rand.Read(t.inDoubt.Client) // It never fails.
-	return t, c.link.retry(ctx, func(_ context.Context, s *session) *api.Error {
+	return t, c.link.retry(ctx, func(ctx context.Context, s *session) (failure *api.Error) {
 		t.token = s.token
-		t.inDoubt.Since = c.link.newest.Load()
-		return nil
+		t.inDoubt.Since, failure = s.freshVersion(ctx)
+		return failure
 	})
 }
 

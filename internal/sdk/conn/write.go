@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/rand"
 	"slices"
+	"time"
 
 	"github.com/coppicefs/coppice/api"
 )
@@ -74,6 +75,7 @@ type write struct {
 	leader    *leader    // It is set if later writes wait for this one.
 	after     []*leader  // This one waits for these.
 
+	datedAt   time.Time // The message got its Since then.
 	final     *api.Outcome
 	inDoubt   bool       // Some attempt may have been applied.
 	token     string     // It is that of the last attempt's session.
@@ -181,6 +183,13 @@ func (w *write) attempt(ctx context.Context, s *session, call *call) *api.Error 
 	if m.Sequence == 0 {
 		w.number()
 	}
+	if !w.inDoubt && time.Since(w.datedAt) > redateAfter { // No attempt so far can be applied, so this one counts as the first.
+		since, failure := s.freshVersion(ctx)
+		if failure != nil {
+			return failure
+		}
+		m.Since, w.datedAt = since, time.Now()
+	}
 	m.After = follow(ctx, w.after, m.Sequence)
 	if len(w.after) > 0 && ctx.Err() != nil {
 		return api.Errorf(api.Code_UNAVAILABLE, "", "the files that were closed before have yet to be finished")
@@ -203,7 +212,6 @@ func (w *write) attempt(ctx context.Context, s *session, call *call) *api.Error 
 
 func (w *write) number() {
 	m := w.message
-	m.Since = w.link.newest.Load()
 	m.Sequence, m.Awaited = w.sequences.open()
 	w.leader.announce(m.Sequence)
 }
@@ -211,7 +219,7 @@ func (w *write) number() {
 // renumber makes the next attempt a new write. Nothing of this one must have been applied.
 func (w *write) renumber() {
 	w.sequences.close(w.message.Sequence)
-	w.message.Sequence = 0
+	w.message.Sequence, w.datedAt = 0, time.Time{}
 }
 
 // judge returns nil if no further attempt could tell more.

@@ -264,7 +264,7 @@ func (t Request) judge(response *http.Response) *api.Error {
 	return nil
 }
 
-// judgeRefusal never says DENIED, which is about tokens. What the store refuses, the servers have signed.
+// judgeRefusal says DENIED only of the keys that the server has signed with. Flow.run does not pass that on.
 func (t Request) judgeRefusal(refusal *s3error.Error) *api.Error {
 	switch kind := refusal.Kind(); {
 	case kind == s3error.Condition && t.onlyIfAbsent():
@@ -278,6 +278,8 @@ func (t Request) judgeRefusal(refusal *s3error.Error) *api.Error {
 		return t.failure(api.Code_OVER_QUOTA, "the bucket is full (%v)", refusal)
 	case kind == s3error.Passing, kind == s3error.Throttled, kind == s3error.Full:
 		return t.failure(api.Code_UNAVAILABLE, "the store says %v", refusal)
+	case refusal.RejectsKeys():
+		return t.failure(api.Code_DENIED, "the store says %v", refusal)
 	case kind == s3error.Gone:
 		return t.failure(api.Code_CORRUPT, "it has been deleted (%v)", refusal)
 	case kind == s3error.Condition, kind == s3error.Range:

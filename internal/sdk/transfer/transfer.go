@@ -33,6 +33,8 @@ const (
 	resignEvery = 12 * time.Second // This is longer than a fresh object is usually hidden.
 	// hiddenFor is how long an object may be missing, unless the timeout is longer. A fresh one may be for a minute.
 	hiddenFor = 3*time.Minute + stallAfter
+	// A server learns within rejectedFor that the store rejects its keys. It then signs with new ones, or says that it is unavailable.
+	rejectedFor = 30 * time.Second
 	// maxStrikes is how often an answer that is unlikely to change is tried: damage, or a refusal.
 	maxStrikes = retry.MaxDamaged
 
@@ -134,7 +136,7 @@ func (f *Flow) run(ctx context.Context, t Request) ([]byte, error) {
 	}
 	pause := retry.Backoff{Ceiling: minBackoff}
 	signedAt := time.Now()
-	var hiddenSince time.Time
+	var hiddenSince, rejectedSince time.Time
 	for strikes := 0; ; {
 		data, failure := s.signAndTry(ctx, &t, job, &signedAt)
 		if ctx.Err() == nil {
@@ -151,7 +153,17 @@ func (f *Flow) run(ctx context.Context, t Request) ([]byte, error) {
 			if time.Since(hiddenSince) > max(hiddenFor, s.conn.Options().Timeout) {
 				return nil, failure
 			}
+		case failure.Code == api.Code_DENIED && t.Signed != nil && !IsCut(t.Signed):
+			rejectedSince = cmp.Or(rejectedSince, time.Now())
+			if time.Since(rejectedSince) > rejectedFor {
+				failure.Code = api.Code_INTERNAL
+				return nil, failure
+			}
+			failure.Code = api.Code_UNAVAILABLE
+			t.Signed = nil
+			job.explain(failure)
 		case failure.Code.Transient():
+			rejectedSince = time.Time{}
 			job.fail(failure)
 		case t.Signed == nil || strikes+1 == maxStrikes:
 			return nil, failure

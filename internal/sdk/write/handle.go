@@ -84,13 +84,14 @@ type Options struct {
 	// Otherwise saves fail if the file has left its path, and those that the handle makes by itself leave it whole.
 	// They also fail once another has emptied the file, unless the handle has found the file and only ever appended.
 	Settle bool
-	Saved  func(Saved) // If it is set, it is told of every save.
+	// Together says that the changes must not pass for whole until the caller saves them. The saves that the handle
+	// makes by itself leave the file unfinished, and a truncation takes unsaved appends back without one.
+	Together bool
+	Saved    func(Saved) // If it is set, it is told of every save.
 	// Opened, if it is set, returns api.Save.opened for a save with some metadata.
 	Opened func(*api.Metadata) *api.Opened
 	// Stays, if it is set, returns api.Save.stays.
 	Stays func() bool
-	// Authors, if it is set, returns the users whose locks bind the next save, beside the one for whom it is made.
-	Authors func() []uint32
 	// Locks, if it is set, says which locks the next save may depend on. Relock must then be set too.
 	Locks func() Locks
 	// Relock moves the locks of the file to what a restore has made of it, if it can, and then does as Locks does.
@@ -249,6 +250,13 @@ func (h *Handle) writeAt(ctx context.Context, data []byte, offset int64) error {
 
 // Truncate cuts the file to size, or extends it with a hole.
 func (h *Handle) Truncate(ctx context.Context, size int64) error {
+	if h.options.Together && h.doubt == nil && h.appended.end() > 0 && size >= 0 && size <= h.appendsEnd() {
+		left := size - h.appendsStart()
+		h.appended.truncate(max(left, 0))
+		if left >= 0 {
+			return nil
+		}
+	}
 	if err := h.prepare(ctx, size, 0, reshaping); err != nil {
 		return err
 	}
@@ -298,7 +306,7 @@ func (h *Handle) makeWay(ctx context.Context, offset, length int64, c change) er
 	}
 	inTheWay := c == reshaping && h.appended.end() > 0
 	unsent := h.sent != nil && h.HasNewAppends() // Others may append to it in the trash too.
-	if ((h.full() || inTheWay) && !h.detached) || (inTheWay && unsent) {
+	if ((h.full() || inTheWay) && !h.detached) || (inTheWay && unsent) || (h.sent.full() && !h.uploader.idle) {
 		if _, err := h.send(ctx, h.ownSave()); err != nil {
 			return err
 		}
@@ -325,6 +333,9 @@ func (h *Handle) full() bool {
 // moveOn starts the save after one that was overtaken. More appends go on to the file that has the name by now.
 // Any other change is made to the handle's own file, with all that was appended to it.
 func (h *Handle) moveOn(c change) error {
+	if h.options.Settle && h.OnlyAppended() && h.appended.end() > 0 { // Its home has them, wherever the end was.
+		h.sent = &sent{Number: h.writer.next(), Appended: h.appended.end(), Cut: uncut}
+	}
 	if c == appending && h.OnlyAppended() {
 		h.partial = h.partial || h.appended.end() > 0
 		h.appended.truncate(0)
@@ -413,15 +424,16 @@ func (h *Handle) uploadDirty(ctx context.Context, retain bool) {
 func (h *Handle) overlays() [2]*overlay { return [2]*overlay{&h.written, &h.appended} }
 
 func (h *Handle) setBase(t Target, size int64) {
-	if h.base.file != nil {
-		go h.base.file.Close() // It may wait for a server to drop a pin.
-	}
-	if h.base.unpin != nil {
-		h.base.unpin()
-	}
+	old := h.base
 	h.base = base{Target: t, size: size}
 	if t.Version != 0 {
 		h.base.unpin = h.files.Conn.PinFresh(t.Version)
+	}
+	if old.file != nil {
+		go old.file.Close() // It may wait for a server to drop a pin.
+	}
+	if old.unpin != nil {
+		old.unpin()
 	}
 }
 

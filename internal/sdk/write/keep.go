@@ -157,6 +157,8 @@ func (k *keptFile) needsLease() bool {
 	return k != nil && slices.ContainsFunc(k.record.Spans, func(s keptSpan) bool { return s.Chunk != nil })
 }
 
+var errFewDescriptors = errors.New("the last descriptors of the process are left for the connections that saves need")
+
 // newKept makes and locks a file in dir, with the record of the handle's next save but for its spans.
 func (h *Handle) newKept(dir string, o SaveOptions) (*keptFile, error) {
 	const longest = 200
@@ -169,6 +171,9 @@ func (h *Handle) newKept(dir string, o SaveOptions) (*keptFile, error) {
 	file, err := os.CreateTemp(dir, prefix[:min(len(prefix), longest)]+".*")
 	if err != nil {
 		return nil, err
+	}
+	if o.Stage == api.Save_WRITING && isAmongLastDescriptors(file) { // It would stay open for as long as the handle.
+		return nil, errors.Join(errFewDescriptors, file.Close(), os.Remove(file.Name()))
 	}
 	h.renew()
 	b, w, ref := &h.base, &h.writer, h.ref()

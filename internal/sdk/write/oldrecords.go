@@ -14,6 +14,7 @@ import (
 	"encoding/json"
 	"errors"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"time"
 
@@ -61,6 +62,9 @@ func readOldRecord(name string, encoded []byte) (record, error) {
 	}
 	r.Old.OwnOutput = r.ID != nil && (old.Output != nil || (untracked && r.Over == nil))
 	r.Old.Mixed = old.Output != nil && old.Output.Joined && r.Over != nil
+	// A Writer's record is Manual, like some of a mount's, and does not say whether it had made its file.
+	appends := slices.ContainsFunc(r.Spans, func(s keptSpan) bool { return s.Append })
+	r.OwnAppends = r.Manual && r.ID != nil && appends && r.Cut != "0"
 	r.Format = recordFormat
 	return r, err
 }
@@ -80,7 +84,7 @@ func (h *Handle) sendOldOutput(ctx context.Context, r request) (Saved, error) {
 		return Saved{}, err
 	}
 	save := &api.Save{Stage: r.Stage, Partial: h.kept.record.Old.Mixed}
-	item, err := h.buildItem(ctx, &api.Patch{Edits: edits.edits, Metadata: r.Metadata, Save: save})
+	item, err := h.buildItem(ctx, &api.Patch{Metadata: r.Metadata, Save: save}, edits.edits)
 	if err != nil {
 		return Saved{}, err
 	}

@@ -99,7 +99,7 @@ type request struct {
 
 // ownSave returns the request of a save that the handle makes by itself.
 func (h *Handle) ownSave() request {
-	if h.options.Settle {
+	if h.options.Settle || h.options.Together {
 		return request{}
 	}
 	return request{SaveOptions: SaveOptions{Stage: api.Save_RESTING}}

@@ -283,16 +283,21 @@ func (f *Files) resaveUnasked(ctx context.Context, name string) (made bool, err 
 	return err == nil, err
 }
 
-// Report describes what Keep has left in a local directory.
-func Report(dir string) (*api.FailedSaves, error) {
+// Report describes what Keep has left in a local directory. It starts with the paths of any saves that Keep has refused,
+// which have no file.
+func Report(dir string, unkept ...string) (*api.FailedSaves, error) {
 	dir, err := filepath.Abs(dir)
 	if err != nil {
 		return nil, err
 	}
 	machine, _ := os.Hostname() // It is only for people.
 	report := &api.FailedSaves{Machine: reported(machine), Directory: reported(dir), TimeMs: time.Now().UnixMilli()}
+	for _, path := range unkept[:min(len(unkept), api.MaxFailedSaveExamples)] {
+		report.Examples = append(report.Examples, &api.FailedSave{Path: reported(path)})
+	}
+	report.Count = uint64(len(unkept))
 	records, err := recordsIn(dir, RecordSuffix)
-	if err != nil {
+	if err != nil && len(unkept) == 0 { // A directory that refuses them may well be unreadable too.
 		return nil, err
 	}
 	for _, info := range records {

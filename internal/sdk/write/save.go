@@ -111,9 +111,6 @@ func (h *Handle) sendDoubt(ctx context.Context, careful bool) (Saved, error) {
 
 // send makes the next save.
 func (h *Handle) send(ctx context.Context, r request) (Saved, error) {
-	if h.options.Authors != nil {
-		ctx = conn.WithAuthors(ctx, h.options.Authors())
-	}
 	if !h.options.Settle { // A mount itself decides which saves a release waits for.
 		var end func()
 		ctx, end = h.files.Conn.BeginWrite(ctx)
@@ -167,6 +164,11 @@ func (h *Handle) send(ctx context.Context, r request) (Saved, error) {
 			patch, outcome, err = h.commitWithLocks(ctx, r)
 		}
 	}
+	// Others have filled the file's entry while the save was queued. No try has been applied, so the next can do no harm.
+	for firstTry && api.AsError(err).GetDetail() == api.ForgottenWriter && outcome.GetVersion() > h.writer.since {
+		h.writer.since = outcome.GetVersion()
+		patch, outcome, err = h.commitWithLocks(ctx, r)
+	}
 	switch {
 	case err == nil:
 		h.doubt = nil
@@ -199,12 +201,21 @@ func (h *Handle) commit(ctx context.Context, r request) (*api.Patch, *api.Outcom
 	save.MtimeOfWrite, save.IfNamed = r.MtimeOfWrite, h.onlyAsks(r)
 	save.Late = r.dead || r.Careful
 	save.Partial = r.Partial || (h.partial && !h.OnlyAppended())
+	release, err := h.awaitInlineRoom(ctx)
+	if err != nil {
+		return patch, nil, err
+	}
+	defer release()
 	edits, err := h.edits(ctx)
 	if err != nil {
 		return patch, nil, err
 	}
-	patch.Edits, save.Sent = edits.edits, h.describeSent(edits, r)
-	patch.Edits = append(patch.Edits, r.copying...)
+	all := append(edits.edits, r.copying...)
+	abridges := len(all) > maxSaveEdits && len(edits.old) > 0 && r.to == nil && !r.sameContent && h.options.Settle
+	if abridges {
+		edits = edits.abridged()
+	}
+	patch.Edits, save.Sent = append(edits.edits, r.copying...), h.describeSent(edits, r)
 	// The entry must remember the number for as long as a save with edits may come again.
 	mayComeAgain := len(patch.Edits) > 0 || w.doubted
 	switch {
@@ -214,7 +225,8 @@ func (h *Handle) commit(ctx context.Context, r request) (*api.Patch, *api.Outcom
 		save.Lease = w.lease.ID()
 	}
 	if len(patch.Edits) > maxSaveEdits {
-		outcome, err := h.buildItem(ctx, patch)
+		save.Partial = save.Partial || abridges // The item lacks what others have saved to the home that it leaves.
+		outcome, err := h.buildItem(ctx, patch, all)
 		if err == nil && r.to != nil {
 			outcome, err = h.restoreItem(ctx, outcome.Patched, r.to.Path)
 		}
@@ -228,13 +240,25 @@ func (h *Handle) commit(ctx context.Context, r request) (*api.Patch, *api.Outcom
 		(r.Metadata == nil || h.sent != nil)
 	write := conn.Request{Ops: ops, Describe: true, Ticket: h.identity(r), Queued: r.Queued, Unfenced: onlyFinishes}
 	write.UnderSameLocks = r.ticket != nil && !h.options.Settle
+	if abridges {
+		save.Sent.Abridged, save.Partial = !save.Partial, true
+	}
 	outcome, err := h.files.Conn.Do(ctx, write)
-	if outcome.GetPatched().GetResult() != api.Save_OVERTAKEN || r.Stage != api.Save_FINISHED {
+	patched := outcome.GetPatched()
+	switch {
+	case abridges && patched.GetParted(): // No home had the old edits, so the item that it has made lacks them.
+		item, err := h.buildItem(ctx, patch, all)
+		if err != nil { // It has been applied, and must be sent again as it was.
+			return patch, nil, api.Errorf(api.Code_UNKNOWN, h.ref().Path, "the trash has only a part of it: %v", err)
+		}
+		save.Sent.Parted = false // No later save is to go on from that item.
+		outcome.Patched = item.Patched
+	case patched.GetResult() == api.Save_OVERTAKEN && r.Stage == api.Save_FINISHED:
+		// The file that was replaced is in the trash, but unfinished.
+		item, err := h.finishOvertaken(ctx, patch)
+		patched.TrashId = item.GetPatched().GetTrashId()
 		return patch, outcome, err
 	}
-	// The file that was replaced is in the trash, but unfinished.
-	item, err := h.buildItem(ctx, patch)
-	outcome.Patched.TrashId = item.GetPatched().GetTrashId()
 	return patch, outcome, err
 }
 
@@ -311,6 +335,22 @@ func resize(size int64) *api.Edit { return &api.Edit{Content: &api.Edit_Size{Siz
 // start returns where the base is. If the token may not know that, it may not read "/" either, and is denied alike.
 func (h *Handle) start() *api.FileAt {
 	return &api.FileAt{Path: cmp.Or(h.base.Path, "/"), Version: h.base.Version}
+}
+
+// awaitInlineRoom takes from the budget the bytes that the next save copies into its commit.
+func (h *Handle) awaitInlineRoom(ctx context.Context) (release func(), _ error) {
+	room, bytes := h.files.Budget.inline, h.dirtyBytes()
+	if bytes == 0 || bytes > api.MaxInline {
+		return func() {}, nil
+	}
+	if !room.TryAcquire(bytes) {
+		waiting, cancel := conn.Bound(ctx, h.files.Conn.Options().Timeout)
+		defer cancel()
+		if room.Acquire(waiting, bytes) != nil {
+			return nil, conn.GaveUp(waiting, api.Errorf(api.Code_UNAVAILABLE, h.base.Path, "earlier saves are still on their way"))
+		}
+	}
+	return func() { room.Release(bytes) }, nil
 }
 
 // edits returns the unsaved changes, once the store has every chunk that they name.

@@ -2,7 +2,7 @@ package write
 
 // No version has what a save puts in the trash, so the handle keeps those changes in order to read them, and sends them
 // again with each save. But others may be writing the same file there. So it says which of its edits are old, and the
-// servers use those only if the file's home is lost. See api.Sent.
+// servers use those only if the file's home is lost. If they are too many for one write, it leaves them out. See api.Sent.
 
 import (
 	"github.com/coppicefs/coppice/api"
@@ -26,15 +26,22 @@ func (s *sent) noteWrite(start, end int64) {
 	if s == nil {
 		return
 	}
-	if len(s.Written) == cap(s.Written) { // It grows only with the number of separate ranges.
+	if last := len(s.Written) - 1; last >= 0 && s.Written[last].End == uint64(start) {
+		s.Written[last].End = uint64(end)
+		return
+	}
+	if len(s.Written) == cap(s.Written) && len(s.Written) > maxSpans { // Only a scratch file goes so long without a save.
 		merged := byteset.Of(s.Written)
-		s.Written = make([]byteset.Range, 0, len(merged)+16)
+		s.Written = make([]byteset.Range, 0, len(merged)+maxSpans)
 		for start, end := range merged.All() {
 			s.Written = append(s.Written, byteset.Range{Start: start, End: end})
 		}
 	}
 	s.Written = append(s.Written, byteset.Range{Start: uint64(start), End: uint64(end)})
 }
+
+// full reports whether the new edits of a later save might not fit in one write. A write can make two, by dividing one.
+func (s *sent) full() bool { return s != nil && len(s.Written) >= maxSpans/2 }
 
 // noteFixed says that so many appended bytes have become writes from an offset on.
 func (s *sent) noteFixed(start, length int64) {
@@ -68,6 +75,21 @@ func (l *editList) add(edit *api.Edit, old bool) {
 		l.old = append(l.old, uint32(len(l.edits)))
 	}
 	l.edits = append(l.edits, edit)
+}
+
+// abridged returns the list without its old edits. The first stays, since it shows that the save has some.
+func (l editList) abridged() (short editList) {
+	old := l.old
+	for i, edit := range l.edits {
+		isOld := len(old) > 0 && int(old[0]) == i
+		if isOld {
+			old = old[1:]
+		}
+		if !isOld || len(short.old) == 0 {
+			short.add(edit, isOld)
+		}
+	}
+	return short
 }
 
 // addSpans adds the spans of an overlay, divided where they pass into or out of the offsets that are fresh.

@@ -3,99 +3,86 @@ package write
 import (
 	"errors"
 	"io"
-	"os"
 	"sort"
 	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/coppicefs/coppice/api"
 )
 
 const spoolPageSize = 64 << 10
 
-// Budget bounds the memory that writes of large files take, however many files are open. What does not fit goes to a
+// Budget bounds the memory that writes take, however many files are open. What does not fit goes to a
 // file, so a writer that stalls holds up no other. Chunks are sent from where they lie. Seven eighths of the budget may
 // be on their way to the store, and a writer waits for room in that, so a few streams never touch the disk.
 type Budget struct {
 	memory     *semaphore.Weighted
 	sending    *semaphore.Weighted
 	maxSending int64
+	// firstPages is a sixteenth more, for the first page of each file. So large files do not push small ones to the disk.
+	firstPages *semaphore.Weighted
+	// inline is an eighth more, for the bytes that saves copy into their commits. A save waits for room in it.
+	inline *semaphore.Weighted
+
+	spills spills
 }
 
 // NewBudget returns a budget that any number of clients may share.
 func NewBudget(bytes int64) *Budget {
+	const least = 16 * max(spoolPageSize, api.MaxInline)
 	most := max(bytes/8*7, 1)
-	return &Budget{memory: semaphore.NewWeighted(bytes), sending: semaphore.NewWeighted(most), maxSending: most}
+	return &Budget{
+		memory: semaphore.NewWeighted(bytes), sending: semaphore.NewWeighted(most), maxSending: most,
+		firstPages: semaphore.NewWeighted(max(bytes/16, least)), inline: semaphore.NewWeighted(max(bytes/8, least)),
+	}
 }
 
 var spareSpoolPages = sync.Pool{New: func() any { return new([spoolPageSize]byte) }}
 
-// spool gives out the pages of one handle: from memory while the budget lasts,
-// and then from a file with no name, whose freed pages are used again.
+// spool gives out the pages of one handle: from memory while the budget lasts, and then from a file (spill.go).
 type spool struct {
 	dir    string
 	budget *Budget
 	recent *Recent // It gives way to new bytes.
-
-	mu    sync.Mutex
-	file  *os.File // It is open while any page is in it.
-	slots int64    // The pages that the file has room for.
-	free  []int64
 }
 
 // spoolPage holds bytes that are not in the store yet. It is written to only while it has one holder.
 type spoolPage struct {
 	spool   *spool
 	holders atomic.Int32
-	memory  *[spoolPageSize]byte // If nil, the bytes are in the file.
-	charged bool                 // The memory counts against the budget.
-	file    *os.File
+	memory  *[spoolPageSize]byte // If nil, the bytes are in the slot of a file.
+	charged *semaphore.Weighted  // The memory counts against this.
+	file    *spillFile
 	slot    int64
 }
 
-// newPage takes no charge for a file's first page, so that a small file never touches the disk.
-func (s *spool) newPage(first bool) (*spoolPage, error) {
-	p := &spoolPage{spool: s}
+func (s *spool) newPage(first bool) (_ *spoolPage, err error) {
+	p := &spoolPage{spool: s, charged: s.charge(first)}
 	p.holders.Store(1)
-	if !first {
-		p.charged = s.charge()
-	}
-	if first || p.charged {
+	if p.charged != nil {
 		p.memory = spareSpoolPages.Get().(*[spoolPageSize]byte)
 		return p, nil
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.file == nil {
-		file, err := os.CreateTemp(s.dir, "spool-")
-		if err != nil {
-			return nil, err
-		}
-		if err := os.Remove(file.Name()); err != nil {
-			file.Close()
-			return nil, err
-		}
-		s.file = file
-	}
-	p.file = s.file
-	if last := len(s.free) - 1; last >= 0 {
-		p.slot = s.free[last]
-		s.free = s.free[:last]
-	} else {
-		p.slot = s.slots
-		s.slots++
+	p.file, p.slot, err = s.budget.spills.take(s.dir)
+	if err != nil {
+		return nil, err
 	}
 	return p, nil
 }
 
-// charge reports whether it has taken a page from the budget.
-func (s *spool) charge() bool {
+// charge returns the part of the budget from which it has taken a page, or nil if there is no room.
+func (s *spool) charge(first bool) *semaphore.Weighted {
+	if first && s.budget.firstPages.TryAcquire(spoolPageSize) {
+		return s.budget.firstPages
+	}
 	for !s.budget.memory.TryAcquire(spoolPageSize) {
 		if !s.recent.shed() {
-			return false
+			return nil
 		}
 	}
-	return true
+	return s.budget.memory
 }
 
 func (p *spoolPage) hold() { p.holders.Add(1) }
@@ -104,23 +91,12 @@ func (p *spoolPage) release() {
 	if p.holders.Add(-1) > 0 {
 		return
 	}
-	s := p.spool
-	if p.memory != nil {
-		spareSpoolPages.Put(p.memory)
-		if p.charged {
-			s.budget.memory.Release(spoolPageSize)
-		}
+	if p.memory == nil {
+		p.spool.budget.spills.give(p.file, p.slot)
 		return
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.free = append(s.free, p.slot)
-	if int64(len(s.free)) == s.slots {
-		s.file.Close()
-		s.file = nil
-		s.free = nil
-		s.slots = 0
-	}
+	spareSpoolPages.Put(p.memory)
+	p.charged.Release(spoolPageSize)
 }
 
 func (p *spoolPage) write(data []byte, offset int64) error {

@@ -68,9 +68,9 @@ func (f *Files) FromState(ctx context.Context, s State, bytes *os.File, o Option
 	h.base.size, h.found = s.Size, s.Found
 	h.seen, h.seenContent, h.cut, h.least = s.Seen, s.SeenContent, s.Cut, s.Least
 	h.writer = writer{name: s.Writer, last: s.Last, edited: s.Edited, since: s.Since, stage: s.Stage, doubted: s.Doubted}
-	if h.base.unpin != nil { // The base may be far older than the history.
-		h.base.unpin()
+	if fresh := h.base.unpin; fresh != nil { // The base may be far older than the history.
 		h.base.unpin = f.Conn.PinLater(s.Base.Version)
+		fresh()
 	}
 	h.writer.editedIn, h.sent, h.holes = s.EditedIn, s.Sent, s.Holes
 	up := &h.uploader

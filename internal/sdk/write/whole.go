@@ -94,5 +94,5 @@ func defaultsOf(file *api.Entry) *api.Defaults {
 		}
 		return new(uint32(number))
 	}
-	return &api.Defaults{Mode: new(file.GetMode() &^ 0o6000), Uid: id(api.UIDAttr), Gid: id(api.GIDAttr)}
+	return &api.Defaults{Mode: new(file.GetMode() &^ 0o6000), Uid: id(api.UIDAttr), Gid: id(api.GIDAttr), ChosenGroup: true}
 }

@@ -44,6 +44,9 @@ func (h *Handle) Named() bool {
 	return w.stage == api.Save_WRITING && w.lease != nil && !h.files.Conn.Ended(w.lease)
 }
 
+// LeftUnfinished reports whether the handle's last save has left the file unfinished.
+func (h *Handle) LeftUnfinished() bool { return h.writer.stage == api.Save_WRITING }
+
 // StaysNamed is Named for the next few seconds. It may have to ask a server.
 func (h *Handle) StaysNamed(ctx context.Context) (bool, error) {
 	if !h.Named() {

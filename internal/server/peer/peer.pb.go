@@ -221,6 +221,7 @@ type ClockReading struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Address       string                 `protobuf:"bytes,1,opt,name=address" json:"address,omitempty"`
 	UnixMs        int64                  `protobuf:"varint,2,opt,name=unix_ms,json=unixMs" json:"unix_ms,omitempty"`
+	LacksStore    bool                   `protobuf:"varint,3,opt,name=lacks_store,json=lacksStore" json:"lacks_store,omitempty"` // The store denies this server, or has not answered it for some seconds.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -267,6 +268,13 @@ func (x *ClockReading) GetUnixMs() int64 {
 		return x.UnixMs
 	}
 	return 0
+}
+
+func (x *ClockReading) GetLacksStore() bool {
+	if x != nil {
+		return x.LacksStore
+	}
+	return false
 }
 
 type InspectRequest struct {
@@ -852,10 +860,12 @@ const file_internal_server_peer_peer_proto_rawDesc = "" +
 	"\x06stolen\x18\x02 \x01(\x01R\x06stolen\"\x0e\n" +
 	"\fTouchRequest\"\t\n" +
 	"\aTouched\"\r\n" +
-	"\vTimeRequest\"A\n" +
+	"\vTimeRequest\"b\n" +
 	"\fClockReading\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x17\n" +
-	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\"&\n" +
+	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12\x1f\n" +
+	"\vlacks_store\x18\x03 \x01(\bR\n" +
+	"lacksStore\"&\n" +
 	"\x0eInspectRequest\x12\x14\n" +
 	"\x05probe\x18\x01 \x01(\bR\x05probe\"\xfb\x01\n" +
 	"\n" +

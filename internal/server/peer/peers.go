@@ -97,7 +97,7 @@ func (p *Peers) feeder() string {
 func (p *Peers) awaitOther(ctx context.Context, choose func() string, address string) {
 	for ctx.Err() == nil {
 		_, viewChanged := p.cfg.Register.Watch()
-		serverListChanged := p.cfg.ServerList.changes()
+		serverListChanged := p.cfg.ServerList.Changes()
 		if choose() != address {
 			return
 		}
@@ -204,6 +204,18 @@ func (p *Peers) ClockLeads(ctx context.Context, local func() time.Time) map[stri
 	}
 	wg.Wait()
 	return leadsMs
+}
+
+// LacksStore reports whether another server says that it cannot use the store.
+func (p *Peers) LacksStore(ctx context.Context, address string) bool {
+	conn := p.conn(address)
+	if conn == nil {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	reading, _ := NewPeerClient(conn).Time(ctx, new(TimeRequest))
+	return reading.GetLacksStore()
 }
 
 // TouchStore returns once the store has answered a few small requests of another server.

@@ -64,7 +64,8 @@ func (r *ServerList) Gap() time.Duration {
 	return min(max(time.Duration(len(*r.Servers()))*gapPerServer, minGap), maxGap)
 }
 
-func (r *ServerList) changes() <-chan struct{} {
+// Changes returns a channel that is closed when the list next changes.
+func (r *ServerList) Changes() <-chan struct{} {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.changed

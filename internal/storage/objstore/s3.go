@@ -14,6 +14,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -52,6 +53,9 @@ type S3 struct {
 	upload    atomic.Int32 // It is the uploadForm that SignPut uses.
 	writeOnce atomic.Bool  // A signed PUT cannot replace its object.
 	omitMD5   atomic.Bool  // A Put needs no Content-MD5.
+	// signingKnown is closed once a probe has set upload and writeOnce.
+	signingKnown chan struct{}
+	knowSigning  sync.Once
 }
 
 // OpenS3 prepares a client. It does not contact the store.
@@ -66,7 +70,8 @@ func OpenS3(ctx context.Context, cfg S3Config) (*S3, error) {
 	clock := new(storeClock)
 	s := &S3{
 		bucket: bucket{name: cfg.Bucket, region: set.region}, addresses: set.addresses,
-		encryption: cfg.Encryption, encryptionKey: cfg.EncryptionKey,
+		signingKnown: make(chan struct{}),
+		encryption:   cfg.Encryption, encryptionKey: cfg.EncryptionKey,
 		gets: newHTTPClient(
 			maxGetConnections,
 			clock,

@@ -92,6 +92,9 @@ func isStatic(provider aws.CredentialsProvider) bool {
 	return aws.IsCredentialsProvider(provider, credentials.StaticCredentialsProvider{})
 }
 
+// rereadEvery is short, since the old keys may be withdrawn soon, and the refusal of a HEAD does not say why.
+const rereadEvery = 2 * time.Second
+
 // rereading takes keys from the SDK's files, where an agent may renew them. The SDK itself reads those only once.
 // The cache around it makes one call at a time.
 type rereading struct{ last aws.CredentialsProvider }
@@ -101,6 +104,6 @@ func (r *rereading) Retrieve(ctx context.Context) (aws.Credentials, error) {
 		r.last = sdk.Credentials
 	}
 	keys, err := r.last.Retrieve(ctx)
-	keys.CanExpire, keys.Expires = true, time.Now().Add(time.Minute)
+	keys.CanExpire, keys.Expires = true, time.Now().Add(rereadEvery)
 	return keys, err
 }

@@ -53,8 +53,9 @@ func (s *S3) Probe(ctx context.Context) (Traits, error) {
 		{"a signed GET, which every file over 64 KiB needs", p.trySignedGet},
 		{"a listing or a batch delete, which collection needs", p.clean},
 	}
+	const lastOnSigning = 1
 	var refusals []error
-	for _, step := range steps {
+	for i, step := range steps {
 		err := retryUnlessFull(ctx, func() error { return step.run(ctx) })
 		switch {
 		case errors.Is(err, ErrRefused):
@@ -62,9 +63,16 @@ func (s *S3) Probe(ctx context.Context) (Traits, error) {
 		case err != nil:
 			return p.traits, err
 		}
+		if i == lastOnSigning && len(refusals) == 0 {
+			s.knowSigning.Do(func() { close(s.signingKnown) })
+		}
 	}
 	return p.traits, errors.Join(refusals...)
 }
+
+// SigningKnown is closed once Probe has found how an upload must be signed. The bearer of one that was signed
+// earlier may be able to store other bytes, or to replace the object later.
+func (s *S3) SigningKnown() <-chan struct{} { return s.signingKnown }
 
 // ProbeSize fails if the store, or a proxy before it, refuses a body of this size as too large. It does not outwait a thin link.
 func (s *S3) ProbeSize(ctx context.Context, size int) error {

@@ -8,10 +8,12 @@ import (
 	"context"
 	"crypto/md5"
 	"encoding/base64"
+	"fmt"
 	"io"
 	"net/http"
 	"net/url"
 	"strings"
+	"sync/atomic"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
@@ -55,6 +57,28 @@ type endpoint struct {
 	signer  *v4.Signer
 	own     bucket
 	home    url.URL // This is where the own bucket is.
+	// rejection is the store's last word on our keys, if that was a refusal. Nothing is signed for clients with those keys.
+	rejection atomic.Pointer[rejection]
+}
+
+type rejection struct {
+	keys    aws.Credentials
+	refusal *s3error.Error
+}
+
+func sameKeys(a, b aws.Credentials) bool {
+	return a.AccessKeyID == b.AccessKeyID && a.SecretAccessKey == b.SecretAccessKey && a.SessionToken == b.SessionToken
+}
+
+// renewKeys has the keys fetched again, and reports whether they now differ from some that were refused.
+func (e *endpoint) renewKeys(ctx context.Context, refused aws.Credentials) bool {
+	cache, ok := e.credentials.(*aws.CredentialsCache)
+	if !ok {
+		return false
+	}
+	cache.Invalidate()
+	keys, err := cache.Retrieve(ctx)
+	return err == nil && !sameKeys(keys, refused)
 }
 
 func newEndpoint(ctx context.Context, set settings, address string, own bucket) (_ *endpoint, err error) {
@@ -103,7 +127,7 @@ func (e *endpoint) build(ctx context.Context, r request) (_ *http.Request, err e
 	return &http.Request{Method: r.method, URL: &target, Header: r.header, ContentLength: int64(r.size)}, err
 }
 
-// send signs a request and sends it. A refusal is an *s3error.Error.
+// send signs a request and sends it. A refusal is an *s3error.Error, unless it is of keys that have been replaced.
 func (e *endpoint) send(ctx context.Context, client *http.Client, r request) (*http.Response, error) {
 	out, err := e.build(ctx, r)
 	if err != nil {
@@ -124,16 +148,26 @@ func (e *endpoint) send(ctx context.Context, client *http.Client, r request) (*h
 		out.Body = io.NopCloser(r.body)
 	}
 	reply, err := client.Do(out.WithContext(ctx))
-	if err != nil || reply.StatusCode < http.StatusMultipleChoices {
-		return reply, err
+	if err != nil {
+		return nil, err
+	}
+	if reply.StatusCode != http.StatusForbidden && e.rejection.Load() != nil {
+		e.rejection.Store(nil)
+	}
+	if reply.StatusCode < http.StatusMultipleChoices {
+		return reply, nil
 	}
 	defer reply.Body.Close()
 	refusal := s3error.Parse(reply)
 	if refusal.Code == "" && refusal.Status == http.StatusForbidden && e.clock.now(e.home.Host).Sub(signedAt).Abs() > leastSkew {
 		refusal.Code = "RequestTimeTooSkewed" // The answer to a HEAD cannot say so, but its date has just shown it.
 	}
-	if cache, ok := e.credentials.(*aws.CredentialsCache); ok && refusal.Kind() == s3error.Expired {
-		cache.Invalidate()
+	mayBeOldKeys := refusal.RejectsKeys() || refusal.Kind() == s3error.Expired
+	if mayBeOldKeys && e.renewKeys(ctx, credentials) {
+		return nil, fmt.Errorf("the keys have been renewed since the store said %s", refusal.Error()) // That is worth a repeat.
+	}
+	if refusal.RejectsKeys() {
+		e.rejection.Store(&rejection{credentials, refusal})
 	}
 	return nil, refusal
 }

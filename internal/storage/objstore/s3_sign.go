@@ -121,6 +121,9 @@ func (s *S3) presign(ctx context.Context, r request) (SignedRequest, error) {
 	if err != nil { // The service that renews them may be back soon, and a client should wait for that.
 		return SignedRequest{}, api.Errorf(api.Code_UNAVAILABLE, "", "%v", translate("sign", r.key, err))
 	}
+	if last := e.rejection.Load(); last != nil && sameKeys(last.keys, credentials) {
+		return SignedRequest{}, api.Errorf(api.Code_UNAVAILABLE, "", "the store rejects this server's keys: %v", last.refusal)
+	}
 	payload := cmp.Or(r.digest, "UNSIGNED-PAYLOAD")
 	address, _, err := e.signer.PresignHTTP(
 		ctx,

@@ -194,6 +194,7 @@ class Bridge:
 
     def __init__(self, environment: dict[str, str], timeout: float) -> None:
         self._settings = (environment, timeout)
+        self.servers = ",".join(sorted(map(str.strip, environment["COPPICE_SERVER"].split(","))))
         self._child: _Child | None = None
         self._closed = False
         with _lock:

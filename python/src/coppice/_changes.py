@@ -9,6 +9,7 @@ from typing import IO, Any, Generic, TypeVar
 from ._bridge import MAX_BODY, Bridge
 from ._errors import fail_exit, failed, is_refusal
 from ._files import Stream, access, buffered
+from ._looks import note_move
 from ._records import TreePath, Version, directory_text, number, path_text, version_of, version_text
 
 Result = TypeVar("Result")
@@ -29,7 +30,13 @@ class Changes(ABC, Generic[Result]):
     def _result(self, version: int) -> Result: ...
 
     def _change(self, op: str, **arguments: Any) -> Result:
-        return self._result(self._bridge.ask(op, tx=self._tx, commits=not self._tx, **arguments))
+        version = self._bridge.ask(op, tx=self._tx, commits=not self._tx, **arguments)
+        if op == "move":
+            self._moved(arguments["to"], version)
+        return self._result(version)
+
+    def _moved(self, to: str, version: int) -> None:
+        note_move(self._bridge.servers, to, version)
 
     def _stream(self, path: str, replace: bool, seen: int | None = None) -> Stream:
         return Stream(self._bridge, path, tx=self._tx, replace=replace, seen=seen)
@@ -114,6 +121,7 @@ class Transaction(Changes[None]):
         self._streams: list[Stream | AwaitedFile] = []
         self._at_end: dict[str, Callable[[], None]] = {}  # These tidy local files, by their names.
         self._unsettled: set[object] = set()  # This has an item for each call that is under way, or was cut short.
+        self._moved_to: list[str] = []
         self._channel = bridge.take()
         self._tx = self._channel.ask("begin")
         self._has_steps = False
@@ -136,6 +144,9 @@ class Transaction(Changes[None]):
     def _result(self, version: int) -> None:
         if self._ended:
             raise ValueError("the transaction has ended")
+
+    def _moved(self, to: str, version: int) -> None:
+        self._moved_to.append(to)
 
     def _added(self, op: str, **arguments: Any) -> None:
         """Is told of each step that has joined the transaction."""
@@ -196,6 +207,8 @@ class Transaction(Changes[None]):
             if self._unsettled:
                 raise ValueError("a call was cut short or is still under way, so nothing was committed")
             self.version = int(self._channel.ask("commit", commits=True))
+            for to in self._moved_to:
+                super()._moved(to, self.version)
             return self.version
         finally:
             self.discard()

@@ -141,10 +141,10 @@ class Client(View, Changes[int]):
             channel.close()
 
     @contextmanager
-    def _hold(self) -> Iterator[View]:
+    def _hold(self, at: str = "") -> Iterator[View]:
         """Is `snapshot` for one call. It commits no pin unless the block lasts some seconds."""
         with closing(self._bridge.take()) as channel:
-            yield self.at(channel.ask("hold"))
+            yield self.at(channel.ask("hold", at=at))
 
     def versions(self) -> list[NamedVersion]:
         return list(records(NamedVersion, self._bridge.answers("versions")))
@@ -183,18 +183,20 @@ class Client(View, Changes[int]):
     def undelete(self, what: TreePath | TrashItem, to: TreePath | None = None) -> int:
         """Brings back an item of the trash, or undoes the last removal at a path. It replaces nothing.
 
-        If other items from that path stay in the trash, or one loses rights, a `RuntimeWarning` says so.
+        If other items from that path stay in the trash, or may have expired, or one loses rights, a
+        `RuntimeWarning` says so.
         """
         place = "" if to is None else path_text(to)
         if isinstance(what, TrashItem):
             path = what.id
-            version, left, shut = self._bridge.ask("undelete", commits=True, name=what.id, to=place)
+            version, left, shut, omitted = self._bridge.ask("undelete", commits=True, name=what.id, to=place)
         else:
             path = directory_text(what, any_version=True)
-            version, left, shut = self._bridge.ask("undelete", commits=True, path=path, to=place)
+            version, left, shut, omitted = self._bridge.ask("undelete", commits=True, path=path, to=place)
         if shut:
             text = f"{shut} items from {path} are now shut to others: their directories may have been private"
             warnings.warn(text, RuntimeWarning, stacklevel=2)
-        if left:
-            warnings.warn(f"{left} other items from {path} stay in the trash", RuntimeWarning, stacklevel=2)
+        if omitted:
+            subject = f"{left} other items from {path} stay in the trash" if left else path
+            warnings.warn(f"{subject}: {omitted}", RuntimeWarning, stacklevel=2)
         return int(version)

@@ -7,6 +7,7 @@ need not be right after one.
 """
 
 import posixpath
+import threading
 from collections.abc import Iterator
 from contextlib import suppress
 from copy import deepcopy
@@ -17,6 +18,7 @@ from ._anchors import Anchor, Anchors
 from ._bridge import Bridge
 from ._changes import Transaction
 from ._errors import not_found
+from ._looks import Looks
 from ._records import Entry, TreePath, directory_text
 from ._view import View
 
@@ -92,19 +94,35 @@ class Outline:
 class Draft(Transaction):
     """A transaction that records its steps in an outline."""
 
-    def __init__(self, bridge: Bridge, outline: Outline) -> None:
+    def __init__(self, bridge: Bridge, outline: Outline, looks: Looks) -> None:
         super().__init__(bridge)
         self.outline = outline
+        self.thread = threading.current_thread()
+        self.of_other_threads: list[str] = []  # Those have been told of no error, and will not hear of the commit.
+        self._looks = looks
+        self._known: list[tuple[str, str]] = []  # Each is a copy's source with any version, or a move's destination.
 
     def _added(self, op: str, path: str = "", to: str = "", at: str = "", local: str = "", **_: object) -> None:
         self.outline.record(op, path, to, at, local)
+        if threading.current_thread() is not self.thread:
+            self.of_other_threads.append(path)
+        if op == "move":
+            self._known.append((to, ""))
+        elif op == "copy" and (not at or at.isdigit()):
+            self._known.append((path, at))
+
+    def commit(self) -> int:
+        version = super().commit()
+        for path, at in self._known:
+            self._looks.note_known(path, int(at or version))
+        return version
 
 
 class Batch(Draft):
     """One of the commits of a call. It needs the very directories that the earlier ones have written into."""
 
-    def __init__(self, bridge: Bridge, outline: Outline, anchors: Anchors) -> None:
-        super().__init__(bridge, outline)
+    def __init__(self, bridge: Bridge, outline: Outline, looks: Looks, anchors: Anchors) -> None:
+        super().__init__(bridge, outline, looks)
         self._anchors = anchors
         self._required = {Anchor()}
         self._used: list[tuple[str, str]] = []  # For each step, this has any path that it vacates, and its directory.

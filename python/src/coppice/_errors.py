@@ -16,7 +16,7 @@ class ConflictError(OSError):
 
 
 class ExpiredError(OSError):
-    """The version is no longer kept."""
+    """The version is no longer kept, or no version has the name."""
 
 
 class UnfinishedError(OSError):

@@ -12,9 +12,11 @@ from fsspec.implementations.local import LocalFileSystem
 from fsspec.mapping import FSMap
 
 from ._caches import innermost, is_ours
+from ._looks import SyncTarget
 
 _plain_clear, _plain_delete = FSMap.clear, FSMap.__delitem__
 _plain_copy_files, _plain_make_directories = generic.copy_file_op, generic.GenericFileSystem.make_many_dirs
+_plain_copy = generic.GenericFileSystem.cp
 
 
 def _clear(store: Any) -> None:
@@ -94,6 +96,17 @@ def _make_directories(fs: Any, urls: list[str], **kwargs: Any) -> None:
     _plain_make_directories(fs, urls, **kwargs)
 
 
+def _copy(fs: Any, path1: Any, path2: Any, **kwargs: Any) -> Any:
+    """Has each copy of `rsync` replace only the file that its listing has shown."""
+    caller = sys._getframe(1)
+    if caller.f_code is generic.rsync.__code__ and is_ours(_fs_of(fs, caller.f_locals["destination"])):
+        listing = caller.f_locals["otherfiles"]
+        path2 = [SyncTarget(url) for url in path2]
+        for target in path2:
+            target.occupant = listing[target]["id"] if target in listing else ""
+    return _plain_copy(fs, path1, path2, **kwargs)
+
+
 def _fs_of(fs: Any, url: str) -> Any:
     options = {"storage_options": fs.st_opts} if hasattr(fs, "st_opts") else {}
     return generic._resolve_fs(url, fs.method, **options)
@@ -105,3 +118,4 @@ def install() -> None:
     _ask_aloud("isdir", ("directory",))
     _ask_aloud("isfile", ("file",))
     generic.copy_file_op, generic.GenericFileSystem.make_many_dirs = _copy_files, _make_directories
+    generic.GenericFileSystem.cp = _copy

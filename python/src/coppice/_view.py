@@ -42,9 +42,7 @@ class View:
         """Returns an entry's kind, or None if the path leads nowhere. Any other failure is raised."""
         try:
             return self.stat(path).kind
-        except (FileNotFoundError, NotADirectoryError) as failure:
-            if self._at and not (failure.filename or "").startswith("/"):
-                raise  # It is the version that is missing.
+        except (FileNotFoundError, NotADirectoryError):
             return None
 
     def exists(self, path: TreePath) -> bool:
@@ -70,6 +68,10 @@ class View:
 
     def read_bytes(self, path: TreePath, start: int | None = None, end: int | None = None) -> bytes:
         """Returns a file's bytes, or the slice [start:end] of them."""
+        return self._read(path, start, end)[0]
+
+    def _read(self, path: TreePath, start: int | None, end: int | None) -> tuple[bytes, int]:
+        """Also returns the version that it has read, which is in the first frame."""
         pieces = self._bridge.answers(
             "read",
             path=path_text(path, any_version=bool(self._at)),
@@ -78,7 +80,8 @@ class View:
             offset=start,
             end=end,
         )
-        return b"".join(piece.body for piece in pieces)
+        version = next(pieces).result
+        return b"".join(piece.body for piece in pieces), version
 
     def read_text(self, path: TreePath, encoding: str = "utf-8") -> str:
         return self.read_bytes(path).decode(encoding)

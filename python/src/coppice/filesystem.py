@@ -9,14 +9,17 @@ import errno
 import os
 import posixpath
 import re
+import threading
+import warnings
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, nullcontext, suppress
+from contextlib import ExitStack, contextmanager, nullcontext, suppress
 from datetime import datetime
 from glob import has_magic
+from itertools import repeat
 from pathlib import Path
 from tempfile import TemporaryDirectory
-from typing import IO, Any, Self
+from typing import IO, Any, Self, cast
 
 import fsspec
 from fsspec.callbacks import DEFAULT_CALLBACK
@@ -27,8 +30,10 @@ from . import Client, Entry, Transaction, View, _hooks
 from ._anchors import Anchors
 from ._bridge import MAX_BODY
 from ._draft import Batch, Draft, Origin, Outline, Preview
-from ._errors import not_found
+from ._errors import ExpiredError, not_found
 from ._files import access, as_text
+from ._held import Held
+from ._looks import Looks, SyncTarget, is_sweeping
 from ._pairs import by_directory, expand, is_pattern, listed, outermost, pair_up, takes_all, unentered_links, ways_to
 from ._records import local_text
 
@@ -51,6 +56,18 @@ def _batches(steps: Sequence[tuple[str, ...]]) -> Iterator[Sequence[tuple[str, .
         if end in (len(steps), start + _BATCH_STEPS) or size >= _BATCH_BYTES:
             yield steps[start:end]
             start, size = end, 0
+
+
+def _at_and_beneath(view: View, path: str, maxdepth: int | None) -> list[Entry]:
+    entries = [view.stat(path)] if view.exists(path) else []
+    level, listing = entries, view.walk if maxdepth is None else view.scandir
+    for _depth in range(maxdepth or 1):
+        directories = [[entry.path] for entry in level if entry.kind == "directory"]
+        if not directories:
+            break
+        level = [entry for found in _side_by_side(lambda d: list(listing(d)), directories) for entry in found]
+        entries = entries + level
+    return entries
 
 
 def _replaces(mode: str) -> bool:
@@ -96,13 +113,14 @@ class _Transaction(fsspec.transaction.Transaction):  # type: ignore[misc]
 
     def __init__(self, fs: "CoppiceFileSystem") -> None:
         super().__init__(fs)
-        self.changes = Draft(fs.client._bridge, Outline())
+        self.changes = Draft(fs.client._bridge, Outline(), fs._looks)
         self._entered = False
 
     def start(self) -> None:
         if self._entered:  # The end of the inner block would commit a part of the outer one.
             raise ValueError("the file system is in a transaction already")
         self._entered = True
+        self.changes.thread = threading.current_thread()
         super().start()
 
     def __exit__(self, *raised: object) -> None:
@@ -111,17 +129,23 @@ class _Transaction(fsspec.transaction.Transaction):  # type: ignore[misc]
 
     def complete(self, commit: bool = True) -> None:
         self.fs._intrans, self.fs._transaction = False, None
-        if commit:
-            self.changes.commit()
-        else:
-            self.changes.discard()
+        try:
+            if commit:
+                self.changes.commit()
+            else:
+                self.changes.discard()
+        finally:
+            if self.changes.version is None and (paths := self.changes.of_other_threads):
+                text = f"the transaction has failed, with {len(paths)} changes by other threads, such as {paths[:10]}"
+                warnings.warn(text, RuntimeWarning, stacklevel=3)
 
 
 class CoppiceFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
     """Takes the options of `coppice.Client`, and `at`, the version of paths that give none. It caches nothing.
 
     A call reads one version, and its steps take effect in order. In a transaction, reads show the committed tree,
-    while each change acts on what the changes before it have left.
+    while each change acts on what the changes before it have left. A transaction takes in all that any thread
+    changes through this object.
     """
 
     protocol = "coppice"
@@ -140,6 +164,9 @@ class CoppiceFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
         super().__init__()
         self.client = Client(server, token, ca, timeout)
         self._view: View = self.client if at is None else self.client.at(at)
+        self._is_live = at is None
+        self._looks = Looks(self.client._bridge.servers)
+        self._held: Held | None = None  # It is set within a call that reads more than once.
 
     def start_transaction(self) -> Any:
         """The base class would drop a transaction that is under way."""
@@ -167,10 +194,26 @@ class CoppiceFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
         return posixpath.dirname(stripped) or stripped
 
     def _locate(self, path: str) -> tuple[View, str]:
-        stripped = self._strip_protocol(path)
-        if versioned := _VERSIONED.fullmatch(stripped):
-            return self.client.at(versioned[1]), "/" + (versioned[2] or "")
-        return self._view, stripped
+        view, plain = self._view, self._strip_protocol(path)
+        if versioned := _VERSIONED.fullmatch(plain):
+            view, plain = self.client.at(versioned[1]), "/" + (versioned[2] or "")
+        return self._held.fixed(view, plain) if self._held else view, plain
+
+    def _shows_live(self, path: str) -> bool:
+        """Tells whether the program learns from a read of this path what the live tree has."""
+        return self._is_live and self._strip_protocol(path).startswith("/") and not isinstance(self._view, Preview)
+
+    def _note_read(self, path: str, version: int | None) -> None:
+        if version and self._shows_live(path):
+            self._looks.note_known(self._strip_protocol(path), version)
+
+    def _listed_at(self, path: str, sweeping: bool = False) -> int:
+        """Returns the version in which the program last saw the entry at a path that it has listed, or else 0."""
+        version = self._looks.listed(path)
+        with suppress(ExpiredError, PermissionError, ValueError):  # Nothing tells that the listing lacked it.
+            if version and not self.client.at(version).exists(path):
+                return 0
+        return version and max(version, self._looks.known(path, sweeping))
 
     def _target(self, path: str) -> tuple[Client | Transaction, str]:
         view, plain = self._locate(path)
@@ -188,25 +231,28 @@ class CoppiceFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
 
     @contextmanager
     def _one_version(self) -> Iterator[Self]:
-        if self._view is not self.client:
+        if self._held:
             yield self
             return
-        with self.client._hold() as view:
-            yield self._showing(view)
+        with ExitStack() as stack:
+            fs = self._showing(stack.enter_context(self.client._hold()) if self._view is self.client else self._view)
+            fs._held = Held(self.client, stack)
+            yield fs
 
     @contextmanager
-    def _preview(self, one_version: bool) -> Iterator[Preview]:
-        """Yields what a change is planned from. A plan that takes only one look need not fix a version."""
+    def _preview(self, one_version: bool) -> Iterator[tuple[Preview, Self]]:
+        """Yields what a change is planned from, and a file system that shows it. One look need not fix a version."""
         outline = self.transaction.changes.outline if self._intrans else Outline()
         with self._one_version() if one_version else nullcontext(self) as fs:
-            yield Preview(fs._view, outline)
+            preview = Preview(fs._view, outline)
+            yield preview, fs._showing(preview)
 
     def _in_order(self, preview: Preview, step: Callable[..., object], steps: Sequence[tuple[str, ...]]) -> Anchors:
         """Calls `step` with a transaction and each of `steps`. Unless they are very many, all take effect or none."""
         anchors = Anchors()
         if not self._intrans:
             for batch in _batches(steps):
-                with Batch(self.client._bridge, preview.outline, anchors) as changes:
+                with Batch(self.client._bridge, preview.outline, self._looks, anchors) as changes:
                     for paths in batch:
                         step(changes, *paths)
             return anchors
@@ -255,10 +301,15 @@ class CoppiceFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
         return View.stat(*self._locate(path)).mtime
 
     def ls(self, path: str, detail: bool = True, **_: Any) -> list[Any]:
+        view, plain = self._locate(path)
         try:
-            infos = self._describe(path, View.scandir(*self._locate(path)))
+            entries = list(View.scandir(view, plain))
         except NotADirectoryError:
-            infos = [self.info(path)]
+            entries = [View.stat(view, plain)]
+        else:
+            if self._shows_live(path):
+                self._looks.note_listing(plain, 1, entries[0].version if entries else view.version())
+        infos = self._describe(path, entries)
         return infos if detail else [info["name"] for info in infos]
 
     def walk(
@@ -291,16 +342,11 @@ class CoppiceFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
         """Lists all that is beneath a path, from one version."""
         if maxdepth is not None and maxdepth < 1:
             raise ValueError("maxdepth must be at least 1")
-        view, plain = self._locate(path)
-        view = self.client.at(view.version()) if view is self.client else view
-        entries = [view.stat(plain)] if view.exists(plain) else []
-        level, listing = entries, view.walk if maxdepth is None else view.scandir
-        for _depth in range(maxdepth or 1):
-            directories = [[entry.path] for entry in level if entry.kind == "directory"]
-            if not directories:
-                break
-            level = [entry for found in _side_by_side(lambda d: list(listing(d)), directories) for entry in found]
-            entries = entries + level
+        with self._one_version() as fs:
+            view, plain = fs._locate(path)
+            entries = _at_and_beneath(view, plain, maxdepth)
+        if self._shows_live(path):
+            self._looks.note_listing(plain, maxdepth, int(view._at))
         wanted = sorted((e for e in entries if withdirs or e.kind != "directory"), key=lambda e: e.path)
         infos = {info["name"]: info for info in self._describe(path, wanted)}
         return infos if detail else list(infos)
@@ -323,7 +369,9 @@ class CoppiceFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
 
     def _open(self, path: str, mode: str = "rb", *, autocommit: bool = True, **_: Any) -> IO[Any]:
         if access(mode) == "r":
-            return View.open(*self._locate(path), mode)
+            opened = View.open(*self._locate(path), mode)
+            self._note_read(path, cast(Any, opened).file._version)
+            return opened
         if not autocommit and not self._intrans:
             raise NotImplementedError("to commit a file later than its close, open it within `with fs.transaction:`")
         _hooks.adapt_codecs()
@@ -333,13 +381,15 @@ class CoppiceFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
 
     def touch(self, path: str, truncate: bool = True, **_: Any) -> None:
         changes, plain = self._target(path)
-        with self._preview(one_version=False) as preview:
+        with self._preview(one_version=False) as (preview, _plan):
             if not truncate and preview.exists(plain):
                 raise NotImplementedError("the time of a file that exists cannot be set")
         changes.write_bytes(plain, b"", replace=truncate)
 
     def cat_file(self, path: str, start: int | None = None, end: int | None = None, **_: Any) -> bytes:
-        return View.read_bytes(*self._locate(path), start, end)
+        data, version = View._read(*self._locate(path), start, end)
+        self._note_read(path, version)
+        return data
 
     def cat_ranges(self, *args: Any, **kwargs: Any) -> Any:
         with self._one_version() as fs:
@@ -359,6 +409,8 @@ class CoppiceFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
 
         with self._one_version() as fs:
             paths = expand(fs, path, recursive)
+            for one in paths:
+                fs._locate(one)  # A missing version fails the call, whatever `on_error` says of single files.
             results = zip(paths, _side_by_side(read, zip(paths)), strict=True)
         return {one: result for one, result in results if on_error == "return" or isinstance(result, bytes)}
 
@@ -397,28 +449,36 @@ class CoppiceFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
 
     def rm_file(self, path: str) -> None:
         changes, plain = self._target(path)
-        changes.remove(plain)
+        own = self._intrans and self.transaction.changes.outline.find(plain).origin != Origin("", plain)
+        changes._change("remove", path=plain, listed=0 if own else self._listed_at(plain))
 
     def rm(self, path: Any, recursive: bool = False, maxdepth: int | None = None, force: bool = False) -> None:
-        """Sends each path to the trash as one item. A directory is guarded as in `Client.remove_tree`."""
+        """Sends each path to the trash as one item. A directory is guarded as in `Client.remove_tree`.
+
+        If this file system has listed a path, and a move has since put another entry there, that stays and the call
+        fails with EBUSY. It may go once it has been listed or read, or if this process has moved it there.
+        """
 
         def remove(changes: Transaction, one: str) -> None:
             # The guard looks at the committed tree, which lacks a file that this transaction has put there.
             own = preview.origin(one) != Origin(preview._at, one)
             own_file = own and preview.stat(one).kind != "directory"
             op = "remove_tree" if recursive and not own_file else "remove"
-            if own or force or not preview._at:
+            if own or force:
                 getattr(changes, op)(one, force=force)
-            else:  # What has been moved there since the paths were expanded must stay.
-                changes._change(op, path=one, version=int(preview._at))
+            else:  # What has been moved there since the paths were listed or expanded must stay.
+                expanded = int(preview._at or 0)
+                changes._change(op, path=one, version=expanded, listed=listed_at.get(one) or expanded)
 
         asked = listed(path)
         given = [self._writable(one) for one in asked]
         if recursive and not force and any(one.endswith("/") and not has_magic(one) for one in asked):
             raise ValueError(f"{path} ends in a slash, as if its last name were missing; leave the slash out")
         shallow = recursive and maxdepth is not None
-        with self._preview(one_version=shallow or any(map(has_magic, given))) as preview:
-            plan = self._showing(preview)
+        shown = [one for one in given if not force and self._looks.listed(one) and not is_pattern(self, one)]
+        versions = _side_by_side(self._listed_at, zip(shown, repeat(is_sweeping())))
+        listed_at = dict(zip(shown, versions, strict=True))
+        with self._preview(one_version=shallow or any(map(has_magic, given))) as (preview, plan):
             if shallow:
                 paths = [one for one in expand(plan, asked, True, maxdepth, heed_slash=True) if not plan.isdir(one)]
             else:
@@ -428,10 +488,11 @@ class CoppiceFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
     def _empty(self, path: str) -> None:
         """Leaves an empty directory at a path. One that is there stays, and what is in it goes as by `rm`."""
         self.makedirs(path, exist_ok=True)
-        with self._preview(one_version=False) as preview:
-            inside = [entry.path for entry in preview.scandir(self._writable(path))]
+        with self._preview(one_version=False) as (preview, _plan):
+            inside = list(preview.scandir(self._writable(path)))
         if inside:
-            self.rm(inside, recursive=True)
+            self._looks.note_listing(self._writable(path), 1, max(entry.version for entry in inside))
+            self.rm([entry.path for entry in inside], recursive=True)
 
     def mv(self, path1: Any, path2: Any, recursive: bool = False, maxdepth: int | None = None, **_: Any) -> None:
         """Moves as mv(1) does. Each file or directory goes in one step, whatever its size."""
@@ -439,8 +500,7 @@ class CoppiceFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
             raise ValueError("a directory is moved whole, so there can be no maxdepth")
         sources = listed(path1)
         given = [self._writable(one) for one in sources]
-        with self._preview(one_version=any(map(has_magic, given))) as preview:
-            plan = self._showing(preview)
+        with self._preview(one_version=any(map(has_magic, given))) as (preview, plan):
             if isinstance(path2, list):
                 pairs = list(zip(given, map(self._writable, path2), strict=True))
             elif self._strip_protocol(path1) == self._strip_protocol(path2):
@@ -467,11 +527,16 @@ class CoppiceFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
         whole = takes_all(path1, recursive, maxdepth) and not isinstance(path2, list)
 
         def step(changes: Transaction, source: str, to: str) -> None:
-            if on_error != "ignore" or plan.exists(source):
-                plan._copy_step(changes, source, to, whole=whole and to not in ways, alone=len(pairs) == 1)
+            if on_error == "ignore" and not plan.exists(source):
+                return
+            if occupant := occupants.get(to):
+                changes._change("anchor", anchor=to, anchorid=occupant)
+            alone = len(pairs) == 1
+            plan._copy_step(changes, source, to, whole=whole and to not in ways, alone=alone, replace=occupant != "")
 
-        with self._preview(one_version=recursive or not isinstance(path1, str) or has_magic(path1)) as preview:
-            plan = self._showing(preview)
+        targets = path2 if isinstance(path2, list) else []
+        occupants = {self._writable(to): to.occupant for to in targets if isinstance(to, SyncTarget)}
+        with self._preview(one_version=recursive or not isinstance(path1, str) or has_magic(path1)) as (preview, plan):
             pairs = [(one, self._writable(to)) for one, to in pair_up(plan, path1, plan, path2, recursive, maxdepth)]
             ways = {to: one for one, to in ways_to(pairs, plan, path1, plan, path2)}
             if whole:
@@ -480,10 +545,12 @@ class CoppiceFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
 
     def cp_file(self, path1: str, path2: str, **_: Any) -> None:
         changes, to = self._target(path2)
-        with self._preview(one_version=False) as preview:
-            self._showing(preview)._copy_step(changes, path1, to, whole=False, alone=True)
+        with self._preview(one_version=False) as (_preview, plan):
+            self._note_read(path1, plan._copy_step(changes, path1, to, whole=False, alone=True))
 
-    def _copy_step(self, changes: Client | Transaction, source: str, to: str, *, whole: bool, alone: bool) -> None:
+    def _copy_step(
+        self, changes: Client | Transaction, source: str, to: str, *, whole: bool, alone: bool, replace: bool = True
+    ) -> int | None:
         """Copies one entry of a preview. One that is not alone in its call comes from the version of the plan."""
         view, plain = self._locate(source)
         kind, there = view.kind(plain), None
@@ -494,18 +561,17 @@ class CoppiceFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
         if there == "directory":
             if kind != "directory":
                 raise IsADirectoryError(errno.EISDIR, os.strerror(errno.EISDIR), to)
-            return
+            return None
         if kind == "directory" and (there or not whole):
             model = view.model_of(plain) if isinstance(view, Preview) else {"at": view._at, "to": plain}
-            changes._change("mkdir", path=to, replace=True, **model)
-            return
+            return changes._change("mkdir", path=to, replace=True, **model)
         if not isinstance(view, Preview):
             origin = Origin(view._at, plain)
         else:
             origin = view.origin(plain) or Origin("", plain)
             if alone or not origin.at:
                 origin = Origin("", plain)
-        changes.copy(origin.path, to, at=origin.at or None, replace=kind != "directory")
+        return changes.copy(origin.path, to, at=origin.at or None, replace=replace and kind != "directory")
 
     def get(
         self,
@@ -561,7 +627,7 @@ class CoppiceFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
             return
         Path(lpath).parent.mkdir(parents=True, exist_ok=True)
         if kind == "file":
-            view.download(plain, lpath)
+            self._note_read(rpath, view.download(plain, lpath))
             return
         view._bridge.ask("download_directory", path=plain, at=view._at, local=local_text(lpath))
         os.makedirs(lpath, exist_ok=True)  # This fails if a file has the name.
@@ -593,8 +659,8 @@ class CoppiceFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
             anchor = anchors.of(to)._asdict() if os.path.isfile(local) else {}
             self.client._change("upload", path=to, local=local, replace=replace, **anchor)
 
-        with self._preview(one_version=False) as preview:
-            found = pair_up(LocalFileSystem(), lpath, self._showing(preview), rpath, recursive, maxdepth)
+        with self._preview(one_version=False) as (preview, plan):
+            found = pair_up(LocalFileSystem(), lpath, plan, rpath, recursive, maxdepth)
             links = unentered_links([local for local, _to in found])
             ways = ways_to(found, LocalFileSystem(), lpath, self, rpath)
             ordered, files = [(local_text(local), self._writable(to)) for local, to in ways], []
@@ -619,7 +685,12 @@ class CoppiceFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
 
     def put_file(self, lpath: str, rpath: str, mode: str = "overwrite", **_: Any) -> None:
         changes, to = self._target(rpath)
+        occupant = rpath.occupant if isinstance(rpath, SyncTarget) else None
+        replace = _replaces(mode) and occupant != ""
+        guard = {"anchor": to, "anchorid": occupant} if occupant else {}
         if self._intrans or os.path.isdir(lpath):
-            _put_step(changes, local_text(lpath), to, _replaces(mode))
+            if guard:
+                changes._change("anchor", **guard)
+            _put_step(changes, local_text(lpath), to, replace)
         else:
-            self.client.upload(lpath, to, replace=_replaces(mode))
+            self.client._change("upload", path=to, local=local_text(lpath), replace=replace, **guard)

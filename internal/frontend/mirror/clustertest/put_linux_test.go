@@ -1,10 +1,12 @@
 package clustertest
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"os"
+	"syscall"
 	"testing"
 	"time"
 
@@ -63,4 +65,33 @@ func TestASyncLeavesOutAFileThatIsOpenForWriting(t *testing.T) {
 	}
 	ok(t, writer.Close())
 	ok(t, syncer.Put(t.Context(), local, "/run"))
+}
+
+// On tmpfs, a store into a mapped page that was first read moves none of the file's times.
+func TestASyncNoticesAMappedEditOfAFetchedFileInMemory(t *testing.T) {
+	tree, ctx := servertest.Start(t, 1).Client(), t.Context()
+	local, err := os.MkdirTemp("/dev/shm", "coppice-test")
+	if err != nil {
+		t.Skip(err)
+	}
+	defer os.RemoveAll(local)
+	_, err = tree.Put(ctx, "/reference/counts", []byte{1}, client.PutOptions{Parents: true})
+	ok(t, err)
+	syncer := mirror.Syncer{Client: tree, View: tree.View, Cache: t.TempDir(), Tell: func(_, _ string) {}, Progress: new(mirror.Progress)}
+	ok(t, syncer.Get(ctx, "/reference", local))
+
+	file, err := os.OpenFile(local+"/counts", os.O_RDWR, 0)
+	ok(t, err)
+	counts, err := syscall.Mmap(int(file.Fd()), 0, 1, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_SHARED)
+	ok(t, err)
+	if !bytes.Equal(counts, []byte{1}) {
+		t.Fatalf("the copy has %v", counts)
+	}
+	counts[0] = 2
+	ok(t, errors.Join(syscall.Munmap(counts), file.Close()))
+
+	ok(t, syncer.Put(ctx, local, "/reference"))
+	if got, _, err := tree.ReadFile(ctx, "/reference/counts"); !bytes.Equal(got, []byte{2}) {
+		t.Errorf("the tree has %v: %v", got, err)
+	}
 }

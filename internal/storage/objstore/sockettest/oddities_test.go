@@ -209,7 +209,13 @@ func TestAPassingRefusalOfAWrongBodyIsNotTakenForACheck(t *testing.T) {
 }
 
 func TestAFileOfCredentialsIsReadAgain(t *testing.T) {
-	cfg, _ := refusing(400, "ExpiredToken", func(r *http.Request) bool {
+	for code, status := range map[string]int{"ExpiredToken": 400, "InvalidAccessKeyId": 403, "SignatureDoesNotMatch": 403} {
+		t.Run(code, func(t *testing.T) { renewCredentials(t, status, code) })
+	}
+}
+
+func renewCredentials(t *testing.T, status int, code string) {
+	cfg, _ := refusing(status, code, func(r *http.Request) bool {
 		return r.Header.Get("X-Amz-Security-Token") != "renewed"
 	}).start(t, httptest.NewServer)
 	file := filepath.Join(t.TempDir(), "credentials")
@@ -230,8 +236,15 @@ func TestAFileOfCredentialsIsReadAgain(t *testing.T) {
 		if store == nil {
 			store = fakestoretest.Open(t, objstore.S3Config{Bucket: cfg.Bucket, Endpoints: cfg.Endpoints})
 		}
-		if err := store.Put(t.Context(), "key", nil); (err == nil) != (token == "renewed") {
+		err := store.Put(t.Context(), "key", nil)
+		if err != nil && token == "renewed" && !errors.Is(err, objstore.ErrRefused) {
+			err = store.Put(t.Context(), "key", nil) // The first had the old keys, and is worth a repeat.
+		}
+		if (err == nil) != (token == "renewed") {
 			t.Errorf("with the %s token in the file, a PUT gave %v", token, err)
+		}
+		if _, err := store.SignGet(t.Context(), "key", objstore.Range{}); errors.Is(err, api.Code_UNAVAILABLE) != (token == "first") {
+			t.Errorf("with the %s token in the file, signing gave %v", token, err)
 		}
 	}
 }

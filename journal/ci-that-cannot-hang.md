@@ -1,0 +1,49 @@
+# CI that cannot hang
+
+**The problem.** The one whole run that was made of 2802e2b1 hung for good, in `TestRandomUpdatesUnderALockOutlastOutagesAndLostLocks`, and printed nothing.
+Other runs could fail by chance, and the end of a failed run's output did not name the tests.
+
+| Cause | What replaced it | Other options |
+|---|---|---|
+| The random test ended its outage when a call returned, and that call could wait through any outage. | A timer ends the outage, and a test's mounts are aborted before its timeout. | A longer timeout would only have hung for longer. |
+| Nothing ended a suite that hung. | After 2,400 s its Go programs print their stacks, and all of it is ended. | `go test -timeout` covers no script, and does not fire in a process that waits on its own mount. |
+| Property tests drew new seeds, so each run was a new trial. | `.ci/run` fixes `RAPID_SEED`, and `.ci/nightly` draws one. | Keeping the draw finds more, but refuses a change for a bug that it did not make. |
+| Scenarios asked for a free port and used it later, when another could have it. | `free_port` claims a port for the scenario. | A network namespace for each scenario was only argued. |
+| Simulated schedules had a deadline of their own, at idle priority. | They have the test's deadline. | |
+| `TestWithoutQuorumAWriteIsKnownNotToHaveHappened` needed its last retry to be answered within 20 ms. | Its context ends 13 s after the deadline that it shows, so the last retry has that long. | A wider margin in the client would take time from every call, and still be a race. |
+| Scripts needed a completion within the 2 s that a shell waits. | Tests wait a minute. | |
+| A failure's name was far above the end of the output. | The output ends with a digest of what failed. | |
+
+**Still to do.** The suites on the real clock have not been run three times each on a machine that stalls. A schedule does not yet repeat from its seed, and 30,000 have not been run.
+`TestRecoverStopsAClusterThatStillRuns` depends on an answer to a retry that may begin 20 ms before its deadline, which a stall can use up.
+
+## The whole runs
+
+A run cannot be listed in the files that it tests, so the latest is always missing.
+
+| run | code | machine | outcome |
+|---|---|---|---|
+| 1 | 2802e2b1 with the first mends above | load of 250 from other work | Stopped by hand after 12 minutes. Lint, the mount, S3 and the stores had passed. |
+| 2 | most mends since 2802e2b1 | disk saturated by other work, load over 600 | Stopped by hand after 16 minutes. `planted` failed, since torture's race of a delete against a move did not allow for the new guard's `EBUSY`. `promises` failed, since its store took no write for minutes. |
+| 3 | with the reviewers' mends | no other work at first, but a half slower than in run 1 | Stopped by hand once `race` had failed, in the test without a quorum and in a completion. Both causes are above. |
+| 4 | 04cbf387 | no other work, but its host took 38 to 48% of the processors when sampled | Stopped by hand after 25 minutes. `race` had failed in the three tests below, and had not ended. Fourteen suites had passed, `tests` among them. |
+
+**Open failures of run 4.** The causes are inferred from the output.
+
+| test | what it printed | likely cause |
+|---|---|---|
+| `TestScripts/expire`, line 21 | `expire set --after 1d /` exited with 8: "outcome unknown: outcome unknown: /: invalid request". | The product. A refusal that follows an unanswered attempt is reported as unknown, though no attempt at this request can succeed. |
+| `TestScripts/exit_codes`, line 30 | `get -r --timeout 1s` said "no server has answered". | The test. Its second ran out in the dialling. |
+| `TestAForgottenFinishThatFollowedAMoveFinishesForNoOther` | The put in `forgetOutcomes` got "outcomes from before version 31 are forgotten". | The test. Its server remembers outcomes for one second, which a stall used up. |
+
+**A wrong guess.** We thought that a whole run could share the machine with other tests if each kept to its own cores. They share the disk, and such a run tells almost nothing.
+
+## Three checks that changed late
+
+Somebody who had changed none of them read these, and found that none hides a bug.
+
+| check | change | verdict |
+|---|---|---|
+| Torture's `removeAgainstMove` | It accepts `EBUSY` for the arrival, which must then be in the tree. | Looser, as the guard on deletes demands. It also accepted `EBUSY` when the move had failed, and no longer does. |
+| Four tests of `fs.rm` | The mover is another process. | As strict. The price is that a plain `fs.rm` can take what an unrelated thread has moved in. |
+| `TestWritersWhoMayNotReadTruncateAnEmptyFile` | The file that lacks a rank's bytes must be unfinished. | Stricter. It had let a part pass for whole. |
