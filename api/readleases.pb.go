@@ -25,12 +25,13 @@ const (
 // a second. A client has one under way at a time, and ignores the answer to one that it has given up.
 type Poll struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
-	Client   []byte                 `protobuf:"bytes,1,opt,name=client" json:"client,omitempty"`             // as in Write
-	Seen     uint64                 `protobuf:"varint,2,opt,name=seen" json:"seen,omitempty"`                // the serial of the last Notice that the client has obeyed
-	Places   []string               `protobuf:"bytes,3,rep,name=places" json:"places,omitempty"`             // that it would like to hold; up to MaxPlaces
-	Answered []uint64               `protobuf:"varint,4,rep,packed,name=answered" json:"answered,omitempty"` // the ids of questions; up to MaxPlaces
-	End      bool                   `protobuf:"varint,5,opt,name=end" json:"end,omitempty"`                  // The client holds nothing any more, and will not poll again.
-	Lease    uint64                 `protobuf:"fixed64,6,opt,name=lease" json:"lease,omitempty"`             // that of the last Notice
+	Client   []byte                 `protobuf:"bytes,1,opt,name=client" json:"client,omitempty"`                 // as in Write
+	ReadMs   uint32                 `protobuf:"varint,20,opt,name=read_ms,json=readMs" json:"read_ms,omitempty"` // about how long its lookups have taken since its last poll; 0 if it has made none
+	Seen     uint64                 `protobuf:"varint,2,opt,name=seen" json:"seen,omitempty"`                    // the serial of the last Notice that the client has obeyed
+	Places   []string               `protobuf:"bytes,3,rep,name=places" json:"places,omitempty"`                 // that it would like to hold; up to MaxPlaces
+	Answered []uint64               `protobuf:"varint,4,rep,packed,name=answered" json:"answered,omitempty"`     // the ids of questions; up to MaxPlaces
+	End      bool                   `protobuf:"varint,5,opt,name=end" json:"end,omitempty"`                      // The client holds nothing any more, and will not poll again.
+	Lease    uint64                 `protobuf:"fixed64,6,opt,name=lease" json:"lease,omitempty"`                 // that of the last Notice
 	// It would like to hold these as subtrees; up to MaxSubtrees. One beneath another that is granted is left out.
 	Subtrees []string `protobuf:"bytes,7,rep,name=subtrees" json:"subtrees,omitempty"`
 	// This is the serial of the last Notice that has arrived, if that is later than seen. A client whose kernel keeps
@@ -77,6 +78,13 @@ func (x *Poll) GetClient() []byte {
 		return x.Client
 	}
 	return nil
+}
+
+func (x *Poll) GetReadMs() uint32 {
+	if x != nil {
+		return x.ReadMs
+	}
+	return 0
 }
 
 func (x *Poll) GetSeen() uint64 {
@@ -145,18 +153,22 @@ func (x *Poll) GetSoon() bool {
 // Notice answers a Poll. The client obeys its recalls first, and only then takes its grants and its term.
 // Recalls and questions are repeated until a poll has seen them.
 type Notice struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Lease         uint64                 `protobuf:"fixed64,1,opt,name=lease" json:"lease,omitempty"` // 0 if none can be had now, as on a tree that has not been upgraded
-	Serial        uint64                 `protobuf:"varint,2,opt,name=serial" json:"serial,omitempty"`
-	TermMs        uint32                 `protobuf:"varint,3,opt,name=term_ms,json=termMs" json:"term_ms,omitempty"` // The lease lasts at least so long from when the poll was sent.
-	Recalls       []string               `protobuf:"bytes,4,rep,name=recalls" json:"recalls,omitempty"`              // The client gives up every place at or beneath these paths.
-	Places        []string               `protobuf:"bytes,5,rep,name=places" json:"places,omitempty"`                // These are granted.
-	Version       uint64                 `protobuf:"varint,6,opt,name=version" json:"version,omitempty"`             // The places of this notice cover only what was read at this version or later.
-	Questions     []*Question            `protobuf:"bytes,7,rep,name=questions" json:"questions,omitempty"`
-	Lapsed        bool                   `protobuf:"varint,8,opt,name=lapsed" json:"lapsed,omitempty"`        // The lease that the poll named has ended, so writes may have stopped waiting for it.
-	Subtrees      []string               `protobuf:"bytes,9,rep,name=subtrees" json:"subtrees,omitempty"`     // These are granted, and cover what the places do.
-	Quiet         uint64                 `protobuf:"varint,10,opt,name=quiet" json:"quiet,omitempty"`         // There is no use in asking for a subtree that has changed after this version.
-	Published     uint64                 `protobuf:"varint,11,opt,name=published" json:"published,omitempty"` // This version has been published.
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Lease  uint64                 `protobuf:"fixed64,1,opt,name=lease" json:"lease,omitempty"` // 0 if none can be had now, as on a tree that has not been upgraded
+	Serial uint64                 `protobuf:"varint,2,opt,name=serial" json:"serial,omitempty"`
+	// What a server vouches for holds for so long from when the Stat was sent, but not beyond the lease as it was then.
+	// With 0 nothing does, nor does what was vouched for before.
+	VouchMs       uint32      `protobuf:"varint,20,opt,name=vouch_ms,json=vouchMs" json:"vouch_ms,omitempty"`
+	Settled       uint64      `protobuf:"varint,21,opt,name=settled" json:"settled,omitempty"`            // This is for Stat.settled.
+	TermMs        uint32      `protobuf:"varint,3,opt,name=term_ms,json=termMs" json:"term_ms,omitempty"` // The lease lasts at least so long from when the poll was sent.
+	Recalls       []string    `protobuf:"bytes,4,rep,name=recalls" json:"recalls,omitempty"`              // The client gives up every place at or beneath these paths.
+	Places        []string    `protobuf:"bytes,5,rep,name=places" json:"places,omitempty"`                // These are granted.
+	Version       uint64      `protobuf:"varint,6,opt,name=version" json:"version,omitempty"`             // The places of this notice cover only what was read at this version or later.
+	Questions     []*Question `protobuf:"bytes,7,rep,name=questions" json:"questions,omitempty"`
+	Lapsed        bool        `protobuf:"varint,8,opt,name=lapsed" json:"lapsed,omitempty"`        // The lease that the poll named has ended, so writes may have stopped waiting for it.
+	Subtrees      []string    `protobuf:"bytes,9,rep,name=subtrees" json:"subtrees,omitempty"`     // These are granted, and cover what the places do.
+	Quiet         uint64      `protobuf:"varint,10,opt,name=quiet" json:"quiet,omitempty"`         // There is no use in asking for a subtree that has changed after this version.
+	Published     uint64      `protobuf:"varint,11,opt,name=published" json:"published,omitempty"` // This version has been published.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -201,6 +213,20 @@ func (x *Notice) GetLease() uint64 {
 func (x *Notice) GetSerial() uint64 {
 	if x != nil {
 		return x.Serial
+	}
+	return 0
+}
+
+func (x *Notice) GetVouchMs() uint32 {
+	if x != nil {
+		return x.VouchMs
+	}
+	return 0
+}
+
+func (x *Notice) GetSettled() uint64 {
+	if x != nil {
+		return x.Settled
 	}
 	return 0
 }
@@ -414,9 +440,10 @@ var File_api_readleases_proto protoreflect.FileDescriptor
 
 const file_api_readleases_proto_rawDesc = "" +
 	"\n" +
-	"\x14api/readleases.proto\x12\acoppice\"\xec\x01\n" +
+	"\x14api/readleases.proto\x12\acoppice\"\x85\x02\n" +
 	"\x04Poll\x12\x16\n" +
-	"\x06client\x18\x01 \x01(\fR\x06client\x12\x12\n" +
+	"\x06client\x18\x01 \x01(\fR\x06client\x12\x17\n" +
+	"\aread_ms\x18\x14 \x01(\rR\x06readMs\x12\x12\n" +
 	"\x04seen\x18\x02 \x01(\x04R\x04seen\x12\x16\n" +
 	"\x06places\x18\x03 \x03(\tR\x06places\x12\x1a\n" +
 	"\banswered\x18\x04 \x03(\x04R\banswered\x12\x10\n" +
@@ -426,10 +453,12 @@ const file_api_readleases_proto_rawDesc = "" +
 	"\x05heard\x18\b \x01(\x04R\x05heard\x12\x16\n" +
 	"\x06unused\x18\t \x03(\tR\x06unused\x12\x12\n" +
 	"\x04soon\x18\n" +
-	" \x01(\bR\x04soon\"\xb4\x02\n" +
+	" \x01(\bR\x04soon\"\xe9\x02\n" +
 	"\x06Notice\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x06R\x05lease\x12\x16\n" +
-	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x17\n" +
+	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x19\n" +
+	"\bvouch_ms\x18\x14 \x01(\rR\avouchMs\x12\x18\n" +
+	"\asettled\x18\x15 \x01(\x04R\asettled\x12\x17\n" +
 	"\aterm_ms\x18\x03 \x01(\rR\x06termMs\x12\x18\n" +
 	"\arecalls\x18\x04 \x03(\tR\arecalls\x12\x16\n" +
 	"\x06places\x18\x05 \x03(\tR\x06places\x12\x18\n" +

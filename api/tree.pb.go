@@ -667,15 +667,18 @@ type Stat struct {
 	At         *At                    `protobuf:"bytes,2,opt,name=at" json:"at,omitempty"`
 	Allowances bool                   `protobuf:"varint,40,opt,name=allowances" json:"allowances,omitempty"` // tell each path's Allowance too
 	// Mounts from before format 6 asked for allowances with this field, in every lookup. It has them refused.
-	OldMount      bool       `protobuf:"varint,6,opt,name=old_mount,json=oldMount" json:"old_mount,omitempty"`
-	LastBody      bool       `protobuf:"varint,12,opt,name=last_body,json=lastBody" json:"last_body,omitempty"` // send the last path's body too, if it is stored inline, and is finished or of up to 4 KiB
-	Base          *Ref       `protobuf:"bytes,13,opt,name=base" json:"base,omitempty"`                          // what all the paths start from; unset for the root
-	ReadLease     *ReadLease `protobuf:"bytes,14,opt,name=read_lease,json=readLease" json:"read_lease,omitempty"`
-	AsIs          bool       `protobuf:"varint,15,opt,name=as_is,json=asIs" json:"as_is,omitempty"`  // Do not first ask the mounts that are writing a file whether they have closed it.
-	Shallow       bool       `protobuf:"varint,25,opt,name=shallow" json:"shallow,omitempty"`        // Ask them only about the files that are named, and not about those beneath a directory.
-	Dating        bool       `protobuf:"varint,60,opt,name=dating" json:"dating,omitempty"`          // Tell Stats.dated_from and dated_ms too.
-	Directories   []string   `protobuf:"bytes,61,rep,name=directories" json:"directories,omitempty"` // Tell of these full paths too, in Stats.directories; up to MaxDirectories.
-	Nearby        bool       `protobuf:"varint,62,opt,name=nearby" json:"nearby,omitempty"`          // If the last path is a directory, add it to those, and a few whole levels of directories beneath it.
+	OldMount    bool       `protobuf:"varint,6,opt,name=old_mount,json=oldMount" json:"old_mount,omitempty"`
+	LastBody    bool       `protobuf:"varint,12,opt,name=last_body,json=lastBody" json:"last_body,omitempty"` // send the last path's body too, if it is stored inline, and is finished or of up to 4 KiB
+	Base        *Ref       `protobuf:"bytes,13,opt,name=base" json:"base,omitempty"`                          // what all the paths start from; unset for the root
+	ReadLease   *ReadLease `protobuf:"bytes,14,opt,name=read_lease,json=readLease" json:"read_lease,omitempty"`
+	AsIs        bool       `protobuf:"varint,15,opt,name=as_is,json=asIs" json:"as_is,omitempty"`  // Do not first ask the mounts that are writing a file whether they have closed it.
+	Shallow     bool       `protobuf:"varint,25,opt,name=shallow" json:"shallow,omitempty"`        // Ask them only about the files that are named, and not about those beneath a directory.
+	Dating      bool       `protobuf:"varint,60,opt,name=dating" json:"dating,omitempty"`          // Tell Stats.dated_from and dated_ms too.
+	Directories []string   `protobuf:"bytes,61,rep,name=directories" json:"directories,omitempty"` // Tell of these full paths too, in Stats.directories; up to MaxDirectories.
+	Nearby      bool       `protobuf:"varint,62,opt,name=nearby" json:"nearby,omitempty"`          // If the last path is a directory, add it to those, and a few whole levels of directories beneath it.
+	// If this is not 0, vouch for the directories that had been made by this version, as had all above them. Those
+	// that nearby would bring come too, if they can be vouched for.
+	Settled       uint64 `protobuf:"varint,63,opt,name=settled" json:"settled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -794,6 +797,13 @@ func (x *Stat) GetNearby() bool {
 	return false
 }
 
+func (x *Stat) GetSettled() uint64 {
+	if x != nil {
+		return x.Settled
+	}
+	return 0
+}
+
 type Stats struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint64                 `protobuf:"varint,1,opt,name=version" json:"version,omitempty"`
@@ -810,7 +820,9 @@ type Stats struct {
 	Directories []*Found `protobuf:"bytes,62,rep,name=directories" json:"directories,omitempty"`
 	// If the read was at a time, this is the date of the version. A later one may have been dated before that time too,
 	// while it waited for the store.
-	TimeMs        int64 `protobuf:"varint,63,opt,name=time_ms,json=timeMs" json:"time_ms,omitempty"`
+	TimeMs int64 `protobuf:"varint,63,opt,name=time_ms,json=timeMs" json:"time_ms,omitempty"`
+	// With Stat.settled: the term of all that was vouched for before this version has run out.
+	Expired       uint64 `protobuf:"varint,64,opt,name=expired" json:"expired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -901,6 +913,13 @@ func (x *Stats) GetTimeMs() int64 {
 	return 0
 }
 
+func (x *Stats) GetExpired() uint64 {
+	if x != nil {
+		return x.Expired
+	}
+	return 0
+}
+
 type Found struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Entry         *Entry                 `protobuf:"bytes,1,opt,name=entry" json:"entry,omitempty"`
@@ -910,6 +929,7 @@ type Found struct {
 	Allowance     *Allowance             `protobuf:"bytes,10,opt,name=allowance" json:"allowance,omitempty"`                           // if it was asked for; also for a path that leads nowhere
 	Body          *Content               `protobuf:"bytes,12,opt,name=body" json:"body,omitempty"`                                     // if it was asked for, and the caller may read it; only its data is set
 	Path          string                 `protobuf:"bytes,13,opt,name=path" json:"path,omitempty"`                                     // with a base: the full path at this version, also if it leads nowhere
+	Vouched       bool                   `protobuf:"varint,14,opt,name=vouched" json:"vouched,omitempty"`                              // See Notice.vouch_ms.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -991,6 +1011,13 @@ func (x *Found) GetPath() string {
 		return x.Path
 	}
 	return ""
+}
+
+func (x *Found) GetVouched() bool {
+	if x != nil {
+		return x.Vouched
+	}
+	return false
 }
 
 // Allowance is what the caller could write at a path, so that it can refuse at once what a commit would refuse later.
@@ -2611,7 +2638,7 @@ const file_api_tree_proto_rawDesc = "" +
 	"\n" +
 	"lock_state\x18\b \x01(\v2\x12.coppice.LockStateH\x00R\tlockStateB\n" +
 	"\n" +
-	"\bresponse\"\xe9\x02\n" +
+	"\bresponse\"\x83\x03\n" +
 	"\x04Stat\x12\x14\n" +
 	"\x05paths\x18\x01 \x03(\tR\x05paths\x12\x1b\n" +
 	"\x02at\x18\x02 \x01(\v2\v.coppice.AtR\x02at\x12\x1e\n" +
@@ -2627,7 +2654,8 @@ const file_api_tree_proto_rawDesc = "" +
 	"\ashallow\x18\x19 \x01(\bR\ashallow\x12\x16\n" +
 	"\x06dating\x18< \x01(\bR\x06dating\x12 \n" +
 	"\vdirectories\x18= \x03(\tR\vdirectories\x12\x16\n" +
-	"\x06nearby\x18> \x01(\bR\x06nearby\"\xf9\x01\n" +
+	"\x06nearby\x18> \x01(\bR\x06nearby\x12\x18\n" +
+	"\asettled\x18? \x01(\x04R\asettled\"\x93\x02\n" +
 	"\x05Stats\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12$\n" +
 	"\x05found\x18\x02 \x03(\v2\x0e.coppice.FoundR\x05found\x12\x13\n" +
@@ -2637,7 +2665,8 @@ const file_api_tree_proto_rawDesc = "" +
 	"dated_from\x18< \x01(\x04R\tdatedFrom\x12\x19\n" +
 	"\bdated_ms\x18= \x01(\x03R\adatedMs\x120\n" +
 	"\vdirectories\x18> \x03(\v2\x0e.coppice.FoundR\vdirectories\x12\x17\n" +
-	"\atime_ms\x18? \x01(\x03R\x06timeMs\"\x86\x02\n" +
+	"\atime_ms\x18? \x01(\x03R\x06timeMs\x12\x18\n" +
+	"\aexpired\x18@ \x01(\x04R\aexpired\"\xa0\x02\n" +
 	"\x05Found\x12$\n" +
 	"\x05entry\x18\x01 \x01(\v2\x0e.coppice.EntryR\x05entry\x12$\n" +
 	"\x05error\x18\x02 \x01(\v2\x0e.coppice.ErrorR\x05error\x12 \n" +
@@ -2647,7 +2676,8 @@ const file_api_tree_proto_rawDesc = "" +
 	"\tallowance\x18\n" +
 	" \x01(\v2\x12.coppice.AllowanceR\tallowance\x12$\n" +
 	"\x04body\x18\f \x01(\v2\x10.coppice.ContentR\x04body\x12\x12\n" +
-	"\x04path\x18\r \x01(\tR\x04path\"i\n" +
+	"\x04path\x18\r \x01(\tR\x04path\x12\x18\n" +
+	"\avouched\x18\x0e \x01(\bR\avouched\"i\n" +
 	"\tAllowance\x12\x14\n" +
 	"\x05write\x18\x01 \x01(\bR\x05write\x12\x16\n" +
 	"\x06delete\x18\x02 \x01(\bR\x06delete\x12\x14\n" +

@@ -29,7 +29,7 @@ var ordered = map[string][][]string{
 	"core":        {{"codec"}, {"block"}, {"btree", "extent"}, {"namespace"}, {"catalog", "trash", "plan"}, {"counts", "claims"}},
 	"register":    {{"registerpb"}, {""}, {"memofile"}},
 	"storage":     {{"objstore"}, {"diskcache", "segment", "stored"}, {"blockstore"}, {"spill"}},
-	"engine":      {{"commitlog"}, {"replica", "access", "stopmarker", "rollback", "leases"}, {"commit"}},
+	"engine":      {{"commitlog"}, {"replica", "access", "stopmarker", "rollback", "leases"}, {"announce"}, {"commit"}},
 	"maintenance": {{"fsck", "packs"}, {"backup", "gc", "mend"}, {"recovery"}},
 	"server":      {{"crowd", "handover", "metrics", "peer"}, {""}},
 	"frontend":    {{"health", "fusedev", "sweep"}, {"kernelnames"}, {"mount", "s3api", "console", "mirror"}, {"workspace", "bridge"}},

@@ -82,6 +82,7 @@ func (f *serveFlags) add(flags *pflag.FlagSet) {
 	flags.Var(&f.bucketReserve, "bucket-reserve", "keep this much room in the bucket, so that it can be emptied if it ever fills; 0 for none")
 	flags.BoolVar(&f.reserve, "reserve", false, "take twice --cache plus 5.5 GiB of memory now, and keep it (default: take memory as the load needs it)")
 	flags.DurationVar(&f.node.Commit.Cadence, "cadence", 0, "the time between commits (default 15ms)")
+	flags.IntVar(&f.node.Commit.Crowd, "crowd", 0, "how many mounts there must be before directories' moves are announced, which saves each mount lookups (default 32)")
 	flags.DurationVar(&f.node.Commit.CheckpointEvery, "checkpoint-every", 0, "the time between checkpoints (default 4s, or up to 20s under a long, light load)")
 	flags.IntVar(&f.node.Commit.MaxBatch, "max-batch", 0, "the most operations in a commit (default 16384)")
 	limits, defaults := &f.node.TokenLimits, access.DefaultLimits

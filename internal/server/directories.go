@@ -1,6 +1,8 @@
 package server
 
 import (
+	"path"
+
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/core/plan"
@@ -43,7 +45,12 @@ func (c *call) directories(v view, paths []string) (all []*api.Found) {
 }
 
 // nearby finds the directories of Stat.nearby, as directories does the others. A directory comes before those in it.
-func (c *call) nearby(v view, top namespace.Start) (all []*api.Found) {
+// Unless all are wanted, it finds only those that are vouched for.
+func (c *call) nearby(v view, top namespace.Start, wantsAll bool, w voucher) (all []*api.Found) {
+	vouched := map[string]bool{top.Path: w.vouches(top.Path, top.Found)}
+	if !wantsAll && !vouched[top.Path] {
+		return nil
+	}
 	if v.latest == nil || top.Path == "/" || top.Dirs == 0 || c.session.pass.NeedWhereFound(plan.Read, top.Path) != nil {
 		return nil
 	}
@@ -58,11 +65,17 @@ func (c *call) nearby(v view, top namespace.Start) (all []*api.Found) {
 		return nil
 	}
 	for _, dir := range found {
+		if dir.Name != top.Path {
+			vouched[dir.Name] = vouched[path.Dir(dir.Name)] && w.vouchesWithin(dir)
+		}
+		if !wantsAll && !vouched[dir.Name] {
+			continue
+		}
 		entry := dir.Describe(nameOf(dir.Name))
 		if c.chargeAttrs(entry) != nil {
 			break
 		}
-		all = append(all, &api.Found{Path: dir.Name, Entry: entry})
+		all = append(all, &api.Found{Path: dir.Name, Entry: entry, Vouched: vouched[dir.Name]})
 	}
 	return all
 }

@@ -171,6 +171,8 @@ func (c *call) stat(req *api.Stat) {
 				return err
 			}
 		}
+		voucher := c.session.tree.voucherFor(v, req)
+		stats.Expired = voucher.expired()
 		ahead := warmer{log: c.session.tree.log, cold: v.Version, paths: paths}
 		if v.mayWait && len(paths) > 1 {
 			ahead.memory = c.session.pass.NewHolding()
@@ -200,6 +202,7 @@ func (c *call) stat(req *api.Stat) {
 			stats.Found[i] = &api.Found{Error: refusal, PathMovedS: int64(found.PathMoved), PathAttached: found.PathAttached}
 			if refusal == nil {
 				stats.Found[i].Entry = found.Describe(nameOf(path))
+				stats.Found[i].Vouched = voucher.vouches(path, found)
 			}
 			if refusal == nil && asksWriters(req, found.Entry) {
 				if err := c.noteWriters(v, path, found.Entry); err != nil {
@@ -236,8 +239,8 @@ func (c *call) stat(req *api.Stat) {
 			}
 		}
 		stats.Directories = c.directories(v, req.GetDirectories())
-		if req.GetNearby() && len(paths) > 0 && last.Path == paths[len(paths)-1] {
-			stats.Directories = append(stats.Directories, c.nearby(v, last)...)
+		if len(paths) > 0 && last.Path == paths[len(paths)-1] {
+			stats.Directories = append(stats.Directories, c.nearby(v, last, req.GetNearby(), voucher)...)
 		}
 		c.session.pass.Screen(paths, stats)
 		c.response.Response = &api.Response_Stats{Stats: stats}

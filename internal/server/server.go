@@ -23,6 +23,7 @@ import (
 	"github.com/coppicefs/coppice/internal/base/uplink"
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/engine/access"
+	"github.com/coppicefs/coppice/internal/engine/announce"
 	"github.com/coppicefs/coppice/internal/engine/commit"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/engine/replica"
@@ -168,6 +169,7 @@ type core struct {
 	releaseChecks releaseChecks
 	history       atomic.Pointer[knownHistory]
 	gaps          atomic.Pointer[knownGaps]
+	announced     atomic.Pointer[announce.View]
 	identity      atomic.Pointer[string]
 	restored      atomic.Bool // This is api.Hello.restored, once there is an identity.
 }

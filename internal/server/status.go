@@ -166,6 +166,7 @@ func (s *Server) Counters() map[string]uint64 {
 	for name, counter := range map[string]interface{ Load() uint64 }{
 		"epochs": &c.Epochs, "swings": &c.Swings, "commits": &c.Commits, "checkpoints": &c.Checkpoints, "writes": &c.Writes,
 		"writes_rechecked": &c.Rechecked, "writes_parked": &c.Parked, "writes_shed": &c.Shed, "recalls": &c.Recalls,
+		"announcements":      &c.Announced,
 		"checkpoints_failed": &c.CheckpointFailures, "reply_cache_bytes": &c.ReplyBytes,
 		"checkpoint_us": &c.CheckpointMicros, "collections_finished": &g.Finished, "collection_us": &g.Micros,
 		"writes_serial": &c.Serial, "commit_loop_us": &c.LoopMicros, "replay_us": &t.replica.Replayed().Micros,

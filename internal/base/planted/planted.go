@@ -48,6 +48,14 @@ const (
 	KeepTraces      Bug = "keep-traces" // A lock can be resumed though another has had it.
 )
 
+// The bugs in vouching for directories, which the tests of mounts must catch.
+const (
+	SkipAnnouncing Bug = "skip-announcing" // A directory is displaced with no announcement.
+	SkipTerm       Bug = "skip-term"       // It is displaced as soon as that has been published.
+	VouchAnnounced Bug = "vouch-announced" // A server vouches for what has been announced.
+	VouchForEver   Bug = "vouch-for-ever"  // A mount does not heed the term.
+)
+
 // The hazards of answering a write before the bucket has it, which the simulation must catch.
 const (
 	InstallBare      Bug = "install-bare"      // A new group starts without the bytes of its parcels.

@@ -11,3 +11,9 @@ var (
 
 // ReadLeases is keyed by Ascending of the lease's id. Package leases explains it.
 var ReadLeases = Table[*ReadLease]{"M"}
+
+// Announced has one row, whose key is empty. Package announce explains it.
+var Announced = Table[*Announcements]{"A"}
+
+// VouchesExpiredKey is the setting for a version. The term of all that was vouched for before that has run out.
+const VouchesExpiredKey = "vouches-expired"

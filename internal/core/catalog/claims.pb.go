@@ -483,6 +483,59 @@ func (x *ReadLease) GetQuiet() uint64 {
 	return 0
 }
 
+// Announcements is what servers need in order to vouch for directories: see package announce.
+type Announcements struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Paths         []string               `protobuf:"bytes,1,rep,name=paths" json:"paths,omitempty"`                           // No server vouches for a directory at or beneath these.
+	LongestMs     uint32                 `protobuf:"varint,2,opt,name=longest_ms,json=longestMs" json:"longest_ms,omitempty"` // No mount uses a longer term. With 0 none uses any.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Announcements) Reset() {
+	*x = Announcements{}
+	mi := &file_internal_core_catalog_claims_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Announcements) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Announcements) ProtoMessage() {}
+
+func (x *Announcements) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_catalog_claims_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Announcements.ProtoReflect.Descriptor instead.
+func (*Announcements) Descriptor() ([]byte, []int) {
+	return file_internal_core_catalog_claims_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Announcements) GetPaths() []string {
+	if x != nil {
+		return x.Paths
+	}
+	return nil
+}
+
+func (x *Announcements) GetLongestMs() uint32 {
+	if x != nil {
+		return x.LongestMs
+	}
+	return 0
+}
+
 var File_internal_core_catalog_claims_proto protoreflect.FileDescriptor
 
 const file_internal_core_catalog_claims_proto_rawDesc = "" +
@@ -527,7 +580,11 @@ const file_internal_core_catalog_claims_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\"9\n" +
 	"\tReadLease\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\fR\x06client\x12\x14\n" +
-	"\x05quiet\x18\x02 \x01(\x04R\x05quietB;Z2github.com/coppicefs/coppice/internal/core/catalog\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
+	"\x05quiet\x18\x02 \x01(\x04R\x05quiet\"D\n" +
+	"\rAnnouncements\x12\x14\n" +
+	"\x05paths\x18\x01 \x03(\tR\x05paths\x12\x1d\n" +
+	"\n" +
+	"longest_ms\x18\x02 \x01(\rR\tlongestMsB;Z2github.com/coppicefs/coppice/internal/core/catalog\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_internal_core_catalog_claims_proto_rawDescOnce sync.Once
@@ -542,7 +599,7 @@ func file_internal_core_catalog_claims_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_catalog_claims_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_core_catalog_claims_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_core_catalog_claims_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_core_catalog_claims_proto_goTypes = []any{
 	(Claim_Kind)(0),       // 0: coppice.catalog.Claim.Kind
 	(*ClaimLease)(nil),    // 1: coppice.catalog.ClaimLease
@@ -551,14 +608,15 @@ var file_internal_core_catalog_claims_proto_goTypes = []any{
 	(*ClaimNode)(nil),     // 4: coppice.catalog.ClaimNode
 	(*ClaimEdge)(nil),     // 5: coppice.catalog.ClaimEdge
 	(*ReadLease)(nil),     // 6: coppice.catalog.ReadLease
-	(*api.LockRange)(nil), // 7: coppice.LockRange
+	(*Announcements)(nil), // 7: coppice.catalog.Announcements
+	(*api.LockRange)(nil), // 8: coppice.LockRange
 }
 var file_internal_core_catalog_claims_proto_depIdxs = []int32{
 	0, // 0: coppice.catalog.Claim.kind:type_name -> coppice.catalog.Claim.Kind
-	7, // 1: coppice.catalog.Claim.held:type_name -> coppice.LockRange
-	7, // 2: coppice.catalog.Claim.wanted:type_name -> coppice.LockRange
+	8, // 1: coppice.catalog.Claim.held:type_name -> coppice.LockRange
+	8, // 2: coppice.catalog.Claim.wanted:type_name -> coppice.LockRange
 	3, // 3: coppice.catalog.Claim.trace:type_name -> coppice.catalog.Trace
-	7, // 4: coppice.catalog.Trace.held:type_name -> coppice.LockRange
+	8, // 4: coppice.catalog.Trace.held:type_name -> coppice.LockRange
 	5, // [5:5] is the sub-list for method output_type
 	5, // [5:5] is the sub-list for method input_type
 	5, // [5:5] is the sub-list for extension type_name
@@ -577,7 +635,7 @@ func file_internal_core_catalog_claims_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_catalog_claims_proto_rawDesc), len(file_internal_core_catalog_claims_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -7,12 +7,13 @@ import (
 
 // Stored trees have their rows under these keys. To change one is to change the format.
 func TestTheKeysArePinnedAndApart(t *testing.T) {
-	const want = "n l h g p w f e k r K s v o i b c t L C N E I M"
+	const want = "n l h g p w f e k r K s v o i b c t L C N E I M A"
 	got := strings.Join([]string{
 		Names.prefix, Leases.prefix, Holds.prefix, Externals.prefix, Packs.prefix, Forwards.prefix, Checkpoints.prefix,
 		Epochs.prefix, Tokens.prefix, Revoked.prefix, Confirmed.prefix, Settings.prefix, NamedTrees.prefix,
 		NewNames.prefix, Imports.prefix, Backups.prefix, Schedules.prefix, ReferenceCounts.prefix, ClaimLeases.prefix,
 		Claims.prefix, ClaimNodes.prefix, ClaimEdges.prefix, ClaimIndex.prefix, ReadLeases.prefix,
+		Announced.prefix,
 	}, " ")
 	if got != want {
 		t.Errorf("the prefixes are %q, want %q", got, want)

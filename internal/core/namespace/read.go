@@ -25,6 +25,7 @@ func NewReader(src block.Source) Reader {
 type Found struct {
 	*Entry
 	PathAttached uint64 // the newest Attached of the entry and its ancestors
+	PathBorn     uint64 // likewise, Born, but for the root's
 	PathMoved    uint32 // likewise, Moved
 
 	// Only Identify sets these. The ids of a directory's entries derive from Seed, which is ID but for the root.
@@ -92,6 +93,7 @@ func (r Reader) descend(found Found, path string, skip int, memo *idMemo) (Found
 		found.taken.add(found.Entry)
 		found.Entry = e
 		found.PathAttached = max(found.PathAttached, e.Attached)
+		found.PathBorn = max(found.PathBorn, e.Born())
 		found.PathMoved = max(found.PathMoved, e.Moved)
 		if found.Seed != (ID{}) {
 			found.ID = memo.id(depth, e, found.Seed, name)

@@ -33,6 +33,7 @@ type batch struct {
 	remembered int
 	// housekeeping says that the commit is worth making even if it answers nobody.
 	housekeeping bool
+	expired      uint64 // The announcements up to this version have been waited out, and the catalog says so.
 	spending     spending
 	postponed    []*pending // These are left for the next batch, because of that spending or since they must wait.
 
@@ -62,7 +63,7 @@ func (seq *sequencer) newBatch(ctx context.Context, head *commitlog.State, c *co
 		err = b.found()
 	}
 	if err == nil {
-		err = cmp.Or(b.recordDowntime(), b.recordDelays())
+		err = cmp.Or(b.recordDowntime(), b.recordDelays(), b.recordExpired())
 	}
 	if c.Checkpoint != head.Checkpoint {
 		for _, id := range c.Checkpoint.Unremoved {
@@ -232,6 +233,9 @@ type result struct {
 func (b *batch) attempt(e *namespace.Editor, p *pending, r *result) {
 	known, certain := b.sequencer.replyCache.Recall(p.who, p.GetWrite())
 	if known != nil || !certain || b.spending.exhausted(p.payer()) || len(b.leasedPaths(e, p)) > 0 {
+		return
+	}
+	if b.displacesGuarded(e, p) {
 		return
 	}
 	if !p.asked && slices.ContainsFunc(p.plan.Steps, func(s plan.Step) bool { return emptiesOpenFile(e, s) }) {

@@ -28,6 +28,7 @@ import (
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/core/catalog"
+	"github.com/coppicefs/coppice/internal/engine/announce"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/engine/leases"
 	"github.com/coppicefs/coppice/internal/engine/replica"
@@ -65,6 +66,10 @@ type Options struct {
 	AskTimeout time.Duration
 	// Quiet is how long a directory must have gone without a change before mounts may hold all that is in it.
 	Quiet time.Duration
+	// Crowd is how many mounts there must be before servers vouch for directories: see package announce.
+	Crowd int
+	// Young is how long a new directory can be displaced with no announcement.
+	Young time.Duration
 	// Rival makes this server commit what it is sent even when it does not lead the register.
 	Rival   bool
 	Now     func() time.Time
@@ -83,6 +88,8 @@ func (o Options) withDefaults() Options {
 	o.StoreTimeout = cmp.Or(o.StoreTimeout, 5*time.Second)
 	o.AskTimeout = cmp.Or(o.AskTimeout, 10*time.Second)
 	o.Quiet = cmp.Or(o.Quiet, 10*time.Second)
+	o.Crowd = cmp.Or(o.Crowd, 32)
+	o.Young = cmp.Or(o.Young, time.Second)
 	if o.Now == nil {
 		o.Now = time.Now
 	}
@@ -113,6 +120,7 @@ type Counters struct {
 	Epochs, Swings, Commits, Checkpoints, Writes, Rechecked, Parked, Shed atomic.Uint64
 
 	Recalls            atomic.Uint64 // So many times has a write waited for mounts to give places up.
+	Announced          atomic.Uint64 // So many times has one waited for an announcement.
 	Serial             atomic.Uint64 // So many times has a write been tried by itself, and not beside others.
 	LoopMicros         atomic.Uint64 // This is the time that the loop has spent on its batches.
 	CheckpointFailures atomic.Uint64
@@ -138,7 +146,8 @@ type Committer struct {
 	full    atomic.Bool
 	silence silence
 
-	leaseTable atomic.Pointer[leases.Table] // It is nil between epochs.
+	leaseTable    atomic.Pointer[leases.Table]   // It is nil between epochs.
+	announcements atomic.Pointer[announce.Board] // An epoch sets it before its leaseTable.
 }
 
 // New returns a Committer that refuses everything until it is Run.

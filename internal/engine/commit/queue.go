@@ -62,8 +62,9 @@ type pending struct {
 	partsLeft int       // So many of them have yet to be recorded by this batch.
 	whole     *pending  // It is set in a part.
 
-	asked  bool          // The holders of the files that concern it have been asked about them.
-	rowsOf *leases.Table // If it is set, the request changes that table's rows, and no later epoch may apply it.
+	announced bool          // It has waited for an announcement.
+	asked     bool          // The holders of the files that concern it have been asked about them.
+	rowsOf    *leases.Table // If it is set, the request changes that table's rows, and no later epoch may apply it.
 }
 
 // writeID is the same in every attempt at one write.

@@ -50,6 +50,7 @@ func (c *Committer) submitToLeases(req *Request, done func(*api.Outcome)) {
 		done(&api.Outcome{Error: api.Errorf(api.Code_UNAVAILABLE, "", "this server is not the committer")})
 	case req.GetPoll() != nil:
 		table.Poll(req.GetWho(), req.GetPoll(), func(notice *api.Notice, err *api.Error) {
+			c.announcements.Load().Tell(req.GetPoll(), notice)
 			done(&api.Outcome{Notice: notice, Error: err})
 		})
 	default:
@@ -85,6 +86,7 @@ func (seq *sequencer) startLeases(ctx context.Context) {
 	bounded, cancel := context.WithTimeout(ctx, inheritTimeout)
 	defer cancel()
 	seq.leases.Inherit(seq.cfg.Log.Catalog(bounded, head))
+	seq.startAnnouncing(ctx, head, seq.cfg.Log.Catalog(bounded, head))
 	seq.leaseTable.Store(seq.leases)
 	seq.tasks.Go(func() {
 		seq.leases.Run(ctx)
@@ -125,22 +127,28 @@ func (seq *sequencer) lastChange(ctx context.Context, dir string, version uint64
 }
 
 func (seq *sequencer) commitLeaseRows(ctx context.Context, rows []catalog.Change) error {
+	_, err := seq.commitOwnRows(ctx, rows)
+	return err
+}
+
+// commitOwnRows changes rows in this epoch or never, and returns the version once that has been published.
+func (seq *sequencer) commitOwnRows(ctx context.Context, rows []catalog.Change) (uint64, error) {
 	client := []byte(rand.Text()[:api.ClientSize])
 	w := &api.Write{Client: client, Sequence: 1, Awaited: 1, Since: seq.head.Load().Number}
-	answer := make(chan *api.Error, 1)
+	answer := make(chan *api.Outcome, 1)
 	p := newPending(&Request{Write: w, Amendment: &Amendment{Change: RowsOf(rows...)}}, func(o *api.Outcome) {
-		answer <- o.GetError()
+		answer <- o
 	})
 	p.rowsOf = seq.leases
 	seq.queue.giveBack(p) // A full queue must not shed it, since writes are waiting for it.
 	select {
-	case err := <-answer:
-		if err != nil {
-			return err
+	case outcome := <-answer:
+		if err := outcome.GetError(); err != nil {
+			return 0, err
 		}
-		return nil
+		return outcome.GetVersion(), nil
 	case <-ctx.Done():
-		return ctx.Err()
+		return 0, ctx.Err()
 	}
 }
 
@@ -234,6 +242,9 @@ func (b *batch) setAsideForMounts(p *pending) bool {
 			b.recordRefusal(p, err) // The block might arrive between leasedPaths and the restore.
 			return true
 		}
+	}
+	if b.setAsideToAnnounce(p) {
+		return true
 	}
 	paths := b.leasedPaths(b.draft.Tree, p)
 	if len(paths) > 0 {

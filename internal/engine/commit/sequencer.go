@@ -9,6 +9,7 @@ import (
 	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/base/uplink"
 	"github.com/coppicefs/coppice/internal/core/namespace"
+	"github.com/coppicefs/coppice/internal/engine/announce"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/engine/leases"
 )
@@ -23,6 +24,7 @@ type sequencer struct {
 	replyCache  *commitlog.ReplyCache
 	checkpoints checkpoints
 	leases      *leases.Table
+	board       *announce.Board
 	moves       *namespace.Moves // It is brought up to date only when a base has moved.
 	lastCommit  time.Time
 	downtime    downtime

@@ -62,6 +62,9 @@ func (t *Table) afterBatch() uint64 {
 	return t.applied
 }
 
+// AfterBatch is afterBatch, for others who make promises about the tree.
+func (t *Table) AfterBatch() uint64 { return t.afterBatch() }
+
 // Held reports whether some mount may hold a place at or beneath a path. It asks mayBeDirectory only while
 // there are holders whose places this epoch does not know.
 func (t *Table) Held(path string, mayBeDirectory func() bool) bool {

@@ -35,6 +35,11 @@ func (f *fileNames) change(
 			directories = append(directories, f.refOf(each))
 		}
 	}
+	for _, entry := range append([]*api.Ref{f.refOf(n)}, directories...) {
+		if err := f.leases.Confirm(ctx, entry); err != nil {
+			return sight{}, err
+		}
+	}
 	err = f.leases.Change(conn.WaitingForRoom(ctx, roomWait), func(ctx context.Context) (err error) {
 		s, err = send(ctx)
 		return err

@@ -74,7 +74,10 @@ type Cache struct {
 
 	published, quiet uint64 // These are as in the latest notice.
 	kept             kept
-	unobeyed         []unobeyed // These are oldest first.
+	vouched          *vouched      // It is nil unless the last notice told a term.
+	readTime         time.Duration // This is about how long the last request took,
+	hasRead          bool          // which was since the last poll if this is set.
+	unobeyed         []unobeyed    // These are oldest first.
 
 	// The next poll asks for the first two, and gives up the third.
 	wanted, wantedSubtrees, unused []string
@@ -154,6 +157,10 @@ func (c *Cache) Held(id, child string) (Answer, bool) {
 			answer, held = still, true
 		}
 	}
+	if other, ok := c.inVouched(name{id, child}, answer, held); ok {
+		other.Version, other.Leased = max(other.Version, seen, c.published), true
+		return other, true
+	}
 	if !held || !c.lasts(c.lease) {
 		return Answer{}, false
 	}
@@ -199,14 +206,18 @@ func (c *Cache) Ask(ctx context.Context, dir *api.Ref, child string) (Answer, er
 	asked := time.Now()
 	riders, early := c.riders(dir.GetPath(), child == "")
 	nearby := child != "" && c.Around(dir) != nil // In a subtree they can be kept with no further grant.
+	asking := c.beginAsking()
 	err := c.under(nil, func(carried *api.ReadLease) (err error) {
 		stats, err = c.conn.Stat(ctx, &api.Stat{
 			Base: dir, Paths: []string{"/" + child}, Allowances: true, LastBody: true, AsIs: true, ReadLease: carried,
-			Directories: riders, Nearby: nearby,
+			Directories: riders, Nearby: nearby, Settled: asking.settled,
 		})
 		return err
 	})
 	if err != nil {
+		return Answer{}, err
+	}
+	if err := c.endAsking(asking, name{string(dir.GetId()), child}, stats, asked); err != nil {
 		return Answer{}, err
 	}
 	answer := Answer{Found: stats.GetFound()[0], Version: stats.GetVersion(), Asked: asked}
@@ -381,7 +392,7 @@ func (c *Cache) loseLease() {
 	if c.lasts(c.lease) && !c.options.NoLeases {
 		c.misled = time.Now()
 	}
-	c.lease = &term{}
+	c.lease, c.vouched = &term{}, nil
 }
 
 // under makes a request that carries the lease. A lease that ends on the way does no harm, since it was good for the

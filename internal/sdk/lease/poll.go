@@ -34,7 +34,7 @@ func (c *Cache) Close() {
 	c.stop()
 	c.tasks.Wait()
 	c.mu.Lock()
-	c.lease = &term{}
+	c.lease, c.vouched = &term{}, nil
 	c.mu.Unlock()
 	if expired := c.lingering("/"); expired != nil { // The mount may live on, in another process.
 		<-expired
@@ -77,6 +77,7 @@ func (c *Cache) run(ctx context.Context) {
 		}
 		if errors.Is(err, api.Code_DENIED) {
 			c.drop("/") // The token has been revoked, or has expired.
+			c.takeTerm(nil)
 		}
 		c.noteRefused(poll)
 		c.mu.Unlock()
@@ -114,6 +115,7 @@ func (c *Cache) nextPoll() *api.Poll {
 		c.mayAsk, c.willAsk = false, false
 	}
 	c.sweep()
+	poll.ReadMs = c.reportReads()
 	for len(c.unused) > 0 && len(poll.Unused) < api.MaxPlaces {
 		if path := c.unused[0]; c.byPath[path] == nil && c.lingering(path) == nil { // It may be held again by now.
 			poll.Unused = append(poll.Unused, path)
@@ -163,6 +165,7 @@ func (c *Cache) obey(ctx context.Context, notice *api.Notice, sent time.Time) {
 	}
 	c.published, c.quiet = max(c.published, notice.GetPublished()), notice.GetQuiet()
 	c.seen = notice.GetSerial()
+	c.takeTerm(notice)
 	if notice.GetLapsed() {
 		c.loseLease()
 	}

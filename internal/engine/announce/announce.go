@@ -1,0 +1,157 @@
+package announce
+
+// A program that removes a tree, or sets the modes in one, displaces a directory after each few files. It must not wait
+// a term for each. So such a write announces an area around its directory, which stays open for those that follow.
+
+import (
+	"context"
+	"iter"
+	"path"
+	"sync"
+	"time"
+
+	"github.com/coppicefs/coppice/internal/base/planted"
+)
+
+const (
+	// MaxPath is the length of the longest path that is vouched for.
+	MaxPath = 1024
+	// maxOpen and maxOpenBytes bound the row. Beyond them, "/" is announced.
+	maxOpen, maxOpenBytes = 512, 32 << 10
+	// An announcement stays open so long after a write has used it, or after one that is part of a series.
+	linger, seriesLinger = 250 * time.Millisecond, 5 * time.Second
+)
+
+// Need is a guarded directory that a write would displace.
+type Need struct {
+	Path string
+	// Area is set if the write is likely to be one of a series. It is the directory, or one above it, that holds those.
+	Area string
+}
+
+// announcement is a path at and beneath which servers are not to vouch.
+type announcement struct {
+	path    string
+	version uint64 // This one has added it to the row. It is 0 until that has been published.
+	holds   int    // So many writes are waiting for it.
+	used    time.Time
+	until   time.Time
+}
+
+func (a *announcement) isIdle() bool { return a.holds == 0 && !time.Now().Before(a.until) }
+
+func (a *announcement) keepFor(d time.Duration) {
+	if until := time.Now().Add(d); until.After(a.until) {
+		a.until = until
+	}
+}
+
+// upFrom yields a path, and then each one above it.
+func upFrom(at string) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for yield(at) && at != "/" {
+			at = path.Dir(at)
+		}
+	}
+}
+
+// Guarded returns a version. A directory is guarded if that had it, and all above it. With 0 none is.
+// A batch must ask after it has begun, so that Config.Checked waits for it.
+func (b *Board) Guarded() uint64 {
+	if planted.On(planted.SkipAnnouncing) {
+		return 0
+	}
+	return b.guarded.Load()
+}
+
+// Expired returns a version. The term of all that was vouched for before that has run out.
+func (b *Board) Expired() uint64 { return b.expired.Load() }
+
+// Allows reports whether a guarded directory may be displaced in the batch under way, which has recorded some
+// result of Expired.
+func (b *Board) Allows(need Need, expired uint64) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for above := range upFrom(need.Path) {
+		a := b.open[above]
+		if a == nil || a.version == 0 || a.version > expired {
+			continue
+		}
+		a.used = time.Now()
+		a.keepFor(linger)
+		if need.Area != "" {
+			a.keepFor(seriesLinger)
+		}
+		return true
+	}
+	return false
+}
+
+// Announce returns once Allows would pass these, or none is guarded, or ctx has ended. That lasts until release is
+// called, and for a moment longer.
+func (b *Board) Announce(ctx context.Context, needs []Need) (release func()) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	held := make([]*announcement, len(needs))
+	for i, need := range needs {
+		held[i] = b.cover(need)
+		held[i].holds++
+	}
+	b.wake()
+	for _, a := range held {
+		for (a.version == 0 || a.version > b.expired.Load()) && b.isOpen(a) && ctx.Err() == nil {
+			changed := b.changed
+			b.mu.Unlock()
+			select {
+			case <-changed:
+			case <-ctx.Done():
+			}
+			b.mu.Lock()
+		}
+	}
+	return sync.OnceFunc(func() {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		for _, a := range held {
+			a.holds--
+			a.keepFor(linger)
+		}
+	})
+}
+
+// isOpen reports whether an announcement that is held still stands. All end when nothing is guarded.
+func (b *Board) isOpen(a *announcement) bool { return b.guarded.Load() != 0 && b.open[a.path] == a }
+
+// cover returns the earliest announcement at or above a directory. If there is none, it makes one.
+func (b *Board) cover(need Need) (earliest *announcement) {
+	for above := range upFrom(need.Path) {
+		a := b.open[above]
+		if a != nil && (earliest == nil || a.version != 0 && (earliest.version == 0 || a.version < earliest.version)) {
+			earliest = a
+		}
+	}
+	if earliest != nil {
+		return earliest
+	}
+	area := b.areaOf(need)
+	b.open[area] = &announcement{path: area}
+	return b.open[area]
+}
+
+// areaOf returns the path to announce. A directory that follows close on its sibling is taken for one of a series.
+func (b *Board) areaOf(need Need) string {
+	area, parent, size := need.Path, path.Dir(need.Path), 0
+	for at, a := range b.open {
+		size += len(at)
+		if time.Since(a.used) < linger && path.Dir(at) == parent {
+			area = parent
+		}
+	}
+	switch {
+	case len(b.open) >= maxOpen || size >= maxOpenBytes:
+		return "/"
+	case need.Area != "":
+		return need.Area
+	}
+	return area
+}
