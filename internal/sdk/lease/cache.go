@@ -69,6 +69,7 @@ type Cache struct {
 	byName   map[name]*place
 	held     *btree.BTreeG[*place] // These have been granted, and are in the order of their paths.
 	early    []*place              // These were granted after their answers were read, and wait for a request to ride with.
+	work     []work                // These are the directories that the mount has lately added names to.
 	uses     uint64                // This counts the answers that places have given.
 	question map[uint64]bool       // For each question that the committer may still wait for, whether it has been answered.
 
@@ -157,11 +158,10 @@ func (c *Cache) Held(id, child string) (Answer, bool) {
 			answer, held = still, true
 		}
 	}
-	if other, ok := c.inVouched(name{id, child}, answer, held); ok {
-		other.Version, other.Leased = max(other.Version, seen, c.published), true
-		return other, true
+	if !held {
+		return c.inVouched(name{id, child}, max(seen, c.published))
 	}
-	if !held || !c.lasts(c.lease) {
+	if !c.lasts(c.lease) {
 		return Answer{}, false
 	}
 	answer.Version = max(answer.Version, seen, c.published)
@@ -272,6 +272,7 @@ func (c *Cache) want(p *place) {
 func (c *Cache) WorksIn(dir string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.noteWork(dir)
 	for above := range wayTo(dir) {
 		if p := c.byPath[above]; p != nil && p.since == 0 && !p.asked {
 			c.want(p)

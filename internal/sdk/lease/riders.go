@@ -20,7 +20,20 @@ const (
 	renewalsPerLife = 4
 	// A request about a directory itself renews up to maxBeneath places beneath it, out of the first maxSearched.
 	maxBeneath, maxSearched = 32, 256
+	// Any request renews the ways to up to maxWork directories, for workFor after a name was added there.
+	maxWork, workFor = 4, 5 * time.Second
 )
+
+// work is a directory to which the mount has added a name.
+type work struct {
+	dir string
+	at  time.Time
+}
+
+func (c *Cache) noteWork(dir string) {
+	c.work = slices.DeleteFunc(c.work, func(w work) bool { return w.dir == dir })
+	c.work = slices.Insert(c.work[:min(len(c.work), maxWork-1)], 0, work{dir, time.Now()})
+}
 
 // riders returns the paths that go with a request about a directory, or about a name in it, and the early places
 // among them. Each of those goes with its parent, whose id is part of its name.
@@ -50,6 +63,7 @@ func (c *Cache) aging(dir string, itself bool) (paths []string) {
 		return nil
 	}
 	young := time.Now().Add(-c.options.Times / renewalsPerLife)
+	halfway := time.Now().Add(-c.options.Times / 2)
 	old := func(p *place) bool {
 		if p == nil || !p.covered() || !p.answer.Asked.Before(young) {
 			return false
@@ -60,6 +74,13 @@ func (c *Cache) aging(dir string, itself bool) (paths []string) {
 	for above := range wayTo(dir) {
 		if old(c.byPath[above]) {
 			paths = append(paths, above)
+		}
+	}
+	for _, w := range c.work {
+		for above := range wayTo(w.dir) {
+			if p := c.byPath[above]; time.Since(w.at) < workFor && old(p) && p.answer.Asked.Before(halfway) && !slices.Contains(paths, above) {
+				paths = append(paths, above)
+			}
 		}
 	}
 	if itself {

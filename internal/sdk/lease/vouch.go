@@ -160,22 +160,20 @@ func (c *Cache) vouchFor(n name) *vouch {
 }
 
 // inVouched answers for a directory that a server has vouched for. The first lookup counts towards a place for it.
-func (c *Cache) inVouched(n name, held Answer, isHeld bool) (Answer, bool) {
-	if isHeld {
-		return Answer{}, false
-	}
+// Published is a version that had been published before the clock is read here.
+func (c *Cache) inVouched(n name, published uint64) (Answer, bool) {
 	each := c.vouchFor(n)
 	if each == nil {
 		return Answer{}, false
 	}
 	answer := Answer{Found: each.found, Version: each.round.version, Asked: each.asked}
-	if n.name == "" {
-		return answer, true
+	if n.name != "" {
+		if !each.used && c.subtreeOver(each.found.GetPath(), 1) == nil {
+			c.noteDirectory(n, answer)
+		}
+		each.used, each.unconfirmed = true, true
 	}
-	if !each.used && c.subtreeOver(each.found.GetPath(), 1) == nil {
-		c.noteDirectory(n, answer)
-	}
-	each.used, each.unconfirmed = true, true
+	answer.Version, answer.Leased = max(answer.Version, published), true
 	return answer, true
 }
 
