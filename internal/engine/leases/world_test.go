@@ -252,6 +252,7 @@ func (m *mount) Stat(ctx context.Context, stat *api.Stat) (*api.Stats, error) {
 			stats.Directories = append(stats.Directories, &api.Found{Path: path, Entry: found.Describe("")})
 		}
 	}
+	m.vouch(ctx, node, s, stat.GetSettled(), stats)
 	return stats, nil
 }
 
