@@ -42,6 +42,8 @@ const (
 type Config struct {
 	// Crowd is how many mounts there must be before terms are told. That ends when fewer than half are left.
 	Crowd int
+	// Term is the shortest term to tell. It is rounded up to one of a few.
+	Term time.Duration
 	// Young is how long a new directory goes unguarded, at least.
 	Young time.Duration
 	// Mounts returns the number of read leases.
@@ -143,7 +145,7 @@ func (b *Board) chooseTerm() time.Duration {
 	mounts, wanted := b.cfg.Mounts(), time.Duration(0)
 	crowded := mounts >= b.cfg.Crowd || (b.terms.current > 0 && 2*mounts >= b.cfg.Crowd)
 	if crowded && b.mayCommit() {
-		wanted = b.terms.needed()
+		wanted = max(b.terms.needed(), shortestTerm<<indexOf(b.cfg.Term))
 	}
 	b.terms.current = min(b.terms.current, wanted)
 	if wanted == 0 && b.terms.longest() == 0 && b.guarded.Load() != 0 {

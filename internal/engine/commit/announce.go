@@ -22,7 +22,8 @@ const areaDirectories = 512
 // startAnnouncing gives an epoch, which has its table of read leases, its board.
 func (seq *sequencer) startAnnouncing(ctx context.Context, head *commitlog.State, rows catalog.Catalog) {
 	seq.board = announce.New(announce.Config{
-		Crowd: seq.cfg.Crowd, Young: seq.cfg.Young, Mounts: seq.leases.Holders, Checked: seq.leases.AfterBatch,
+		Crowd: seq.cfg.Crowd, Young: seq.cfg.Young, Term: seq.cfg.VouchFor,
+		Mounts: seq.leases.Holders, Checked: seq.leases.AfterBatch,
 		Published: func() uint64 { return max(seq.published.Load(), seq.root.Head.Number) },
 		Commit: func(ctx context.Context, row catalog.Change) (uint64, error) {
 			return seq.commitOwnRows(ctx, []catalog.Change{row})

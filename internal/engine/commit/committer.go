@@ -68,6 +68,8 @@ type Options struct {
 	Quiet time.Duration
 	// Crowd is how many mounts there must be before servers vouch for directories: see package announce.
 	Crowd int
+	// VouchFor is how long they then do so, at least.
+	VouchFor time.Duration
 	// Young is how long a new directory can be displaced with no announcement.
 	Young time.Duration
 	// Rival makes this server commit what it is sent even when it does not lead the register.

@@ -240,7 +240,7 @@ func (r *run) startLoad() {
 			"sqlite": &sqlite{run: r}, "pages": &pages{run: r}, "listings": &listings{run: r}, "races": &races{r}, "bulk": &bulk{r}, "scribbles": &scribbles{r}, "readers": &readers{r},
 			"displace": &displace{r}, "publish": &publish{r}, "synced": &synced{run: r}, "hostile": &hostile{run: r}, "oddS3": &oddS3{r},
 			"versions": &versions{run: r}, "trespass": &trespass{run: r}, "nomads": &nomads{run: r},
-			"identities": &identities{r}, "quiet": &quiet{r}, "tasks": &tasks{run: r}, "names": &names{run: r},
+			"identities": &identities{r}, "quiet": &quiet{r}, "walks": &walks{r}, "tasks": &tasks{run: r}, "names": &names{run: r},
 			"heirs": &heirs{r}, "sweeps": &sweeps{r}, "python": &python{doors{run: r, root: "/python"}}})
 	}
 	must(r.clients[0].Mkdir(r.ctx, "/pile", client.MkdirOptions{}))

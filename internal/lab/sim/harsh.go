@@ -119,6 +119,9 @@ func (w *world) setScene(ctx context.Context, c *client.Client) error {
 		}
 	}
 	w.crew = pick(w.dice, newScribes, newAppenders, newLockers, newJobs)()
+	if w.crowded {
+		w.crew = &walkers{moved: map[int]bool{}}
+	}
 	return insist(ctx, func() error { return w.crew.prepare(ctx, c) })
 }
 

@@ -36,6 +36,8 @@ type settings struct {
 	replicated bool // The tree starts under that rule.
 	losesDisks bool // The schedule ends with the loss of the register, and a recovery.
 
+	crowded bool // See RunCrowded.
+
 	hardship
 }
 

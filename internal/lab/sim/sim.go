@@ -55,7 +55,7 @@ type world struct {
 	losses         losses
 	stalls         atomic.Pointer[func(key string) bool] // If it is set, the PUTs of the keys that it picks hang.
 	putArchiveBack func()
-	crew           crew // It is nil unless the schedule is harsh.
+	crew           crew // It is nil unless the schedule is harsh or crowded.
 }
 
 // Run runs the schedule of a seed, fails t if it breaks a rule, and returns what it reached.
@@ -97,7 +97,7 @@ func (w *world) run(ctx context.Context) {
 		return err
 	})
 	defer closeAll(connections)
-	if !started || w.harsh && !w.step(ctx, "setting the scene", func(ctx context.Context) error { return w.setScene(ctx, connections[0]) }) {
+	if !started || (w.harsh || w.crowded) && !w.step(ctx, "setting the scene", func(ctx context.Context) error { return w.setScene(ctx, connections[0]) }) {
 		return
 	}
 	cfg := w.load

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -25,6 +26,18 @@ var traps = map[planted.Bug]func(*world){
 
 	planted.SkipKernelWait: func(w *world) { w.moveBusyDirectory(w.sites[0], w.sites[1]) },
 	planted.LateTimeouts:   (*world).stallFirst,
+
+	planted.SkipAnnouncing: (*world).changeAfterColdWalks,
+	planted.SkipTerm:       (*world).changeAfterColdWalks,
+	planted.VouchAnnounced: (*world).changeAfterColdWalks,
+	planted.VouchForEver:   (*world).changeAfterColdWalks,
+}
+
+func crowdFor(bug planted.Bug) crowding {
+	if slices.Contains([]planted.Bug{planted.SkipAnnouncing, planted.SkipTerm, planted.VouchAnnounced, planted.VouchForEver}, bug) {
+		return crowding{term: longTerm}
+	}
+	return crowding{}
 }
 
 func seedFor(bug planted.Bug) uint64 {
@@ -59,7 +72,7 @@ func TestEachPlantedBugIsCaught(t *testing.T) {
 		t.Run(string(bug), func(t *testing.T) {
 			t.Parallel()
 			if planted.On(bug) {
-				play(t, seedFor(bug), trap)
+				playIn(t, seedFor(bug), crowdFor(bug), trap)
 				return
 			}
 			run := exec.CommandContext(t.Context(), os.Args[0], "-test.run", fmt.Sprintf("^%s$", t.Name()))

@@ -23,6 +23,7 @@ import (
 // world is one run.
 type world struct {
 	kernelNames bool
+	crowding
 
 	model
 	*rand.Rand
@@ -58,7 +59,9 @@ type site struct {
 const kernelNamesSeed = 2
 
 // play runs a script in a new world. The first difference ends it.
-func play(t *testing.T, seed uint64, script func(*world)) {
+func play(t *testing.T, seed uint64, script func(*world)) { playIn(t, seed, crowding{}, script) }
+
+func playIn(t *testing.T, seed uint64, crowd crowding, script func(*world)) {
 	if os.Geteuid() != 0 || unix.Access("/dev/fuse", unix.W_OK) != nil {
 		t.Skip("this needs root and FUSE")
 	}
@@ -66,11 +69,14 @@ func play(t *testing.T, seed uint64, script func(*world)) {
 	w := &world{
 		model: model{entries: map[uint64]*entry{}}, Rand: rand.New(rand.NewPCG(seed, 0)),
 		t: t, local: filepath.Join(dir, "local"), began: time.Now(), timeToErr: 300 * time.Millisecond,
-		kernelNames: seed%3 == kernelNamesSeed,
+		kernelNames: seed%3 == kernelNamesSeed, crowding: crowd,
 	}
 	patient := func(_ int, cfg *server.NodeConfig) {
 		cfg.Commit.AskTimeout = stuck
 		cfg.Commit.Quiet = 20 * time.Millisecond // Subtrees are then granted between one step and the next.
+		if crowd.term != 0 {
+			cfg.Commit.Crowd, cfg.Commit.VouchFor, cfg.Commit.Young = 1, crowd.term, time.Millisecond
+		}
 	}
 	w.cluster = servertest.StartOn(t, fakestore.Hostile(), 3, servertest.RealTick, patient)
 	defer w.tearDown()
@@ -100,7 +106,7 @@ func (w *world) boot(s *site) {
 	var err error
 	s.looks, s.movedByOthers, s.renamedByOthers = map[lookKey]look{}, map[*entry]int{}, map[*entry]int{}
 	s.boots++
-	args := append([]string{s.dir, s.spool, fmt.Sprint(w.kernelNames)}, w.cluster.Addresses...)
+	args := append([]string{s.dir, s.spool, fmt.Sprint(w.kernelNames), fmt.Sprint(w.allowOther)}, w.cluster.Addresses...)
 	s.mount, err = start("mount", w.errors, args...)
 	w.check(err)
 	w.hear(s.mount)
