@@ -6,7 +6,7 @@
 // The directory is young until the committer guards it. With OLD, the second committer is of a release that knows
 // no announcements: it only has the mount's lease recalled.
 //
-// check: pass -DSOUND
+// check: pass -DTAKEOVERS=2
 // check: pass -DOLD
 // check: fail -DNO_WAIT            a move is applied as soon as its announcement is published
 // check: fail -DWAIT_FROM_APPLY    the wait begins before the announcement is published
@@ -20,6 +20,10 @@
 // check: fail -DNO_INHERIT         a new committer ignores the row
 // check: fail -DUSE_CLOSED         a move uses an announcement that is being taken out of the row
 // check: fail -DOLD -DKEEP_UNTOLD  the mount keeps what was vouched for, after a notice that has no term
+
+#ifndef TAKEOVERS
+#define TAKEOVERS 1
+#endif
 
 #define LEASE 3
 #define MAX(a, b) (a > b -> a : b)
@@ -67,10 +71,13 @@ end:	do
 	}
 	:: d_step { !CURRENT -> published.moved = draft.moved; published.announced = draft.announced; published.longest = draft.longest }
 
-	:: d_step { epoch < 2 -> // a takeover
+	:: atomic { epoch < TAKEOVERS -> // a takeover
 		epoch++;
 		draft.moved = published.moved; draft.announced = published.announced; draft.longest = published.longest;
-		open = false; waiting = false; ripe = false; wait = 0; told[1] = 0; told[2] = 0;
+		// It keeps an announcement that it finds. If it is the server that was waiting for that, it goes on.
+		open = NEW && published.announced;
+		if :: open && waiting :: waiting = false; ripe = false; wait = 0 fi;
+		told[1] = 0; told[2] = 0;
 		term = 0; guarded = false; settled = false; recalling = !NEW; patience = (NEW -> 0 : LEASE); acking = false; nRecall = false;
 #ifndef NO_INHERIT
 		if

@@ -487,6 +487,7 @@ func (x *ReadLease) GetQuiet() uint64 {
 type Announcements struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Paths         []string               `protobuf:"bytes,1,rep,name=paths" json:"paths,omitempty"`                           // No server vouches for a directory at or beneath these.
+	Versions      []uint64               `protobuf:"varint,3,rep,packed,name=versions" json:"versions,omitempty"`             // Each path has been there since this version; 0 stands for that of the row.
 	LongestMs     uint32                 `protobuf:"varint,2,opt,name=longest_ms,json=longestMs" json:"longest_ms,omitempty"` // No mount uses a longer term. With 0 none uses any.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -525,6 +526,13 @@ func (*Announcements) Descriptor() ([]byte, []int) {
 func (x *Announcements) GetPaths() []string {
 	if x != nil {
 		return x.Paths
+	}
+	return nil
+}
+
+func (x *Announcements) GetVersions() []uint64 {
+	if x != nil {
+		return x.Versions
 	}
 	return nil
 }
@@ -580,9 +588,10 @@ const file_internal_core_catalog_claims_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\"9\n" +
 	"\tReadLease\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\fR\x06client\x12\x14\n" +
-	"\x05quiet\x18\x02 \x01(\x04R\x05quiet\"D\n" +
+	"\x05quiet\x18\x02 \x01(\x04R\x05quiet\"`\n" +
 	"\rAnnouncements\x12\x14\n" +
-	"\x05paths\x18\x01 \x03(\tR\x05paths\x12\x1d\n" +
+	"\x05paths\x18\x01 \x03(\tR\x05paths\x12\x1a\n" +
+	"\bversions\x18\x03 \x03(\x04R\bversions\x12\x1d\n" +
 	"\n" +
 	"longest_ms\x18\x02 \x01(\rR\tlongestMsB;Z2github.com/coppicefs/coppice/internal/core/catalog\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 

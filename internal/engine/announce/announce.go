@@ -20,6 +20,8 @@ const (
 	maxOpen, maxOpenBytes = 512, 32 << 10
 	// An announcement stays open so long after a write has used it, or after one that is part of a series.
 	linger, seriesLinger = 250 * time.Millisecond, 5 * time.Second
+	// One that an epoch inherits stays open for so long after its wait.
+	inheritedLinger = time.Second
 )
 
 // Need is a guarded directory that a write would displace.
@@ -39,6 +41,9 @@ type announcement struct {
 }
 
 func (a *announcement) isIdle() bool { return a.holds == 0 && !time.Now().Before(a.until) }
+
+// isRipe reports whether a has been waited out, given a version of the Expiry.
+func (a *announcement) isRipe(expired uint64) bool { return a.version != 0 && a.version <= expired }
 
 func (a *announcement) keepFor(d time.Duration) {
 	if until := time.Now().Add(d); until.After(a.until) {
@@ -64,17 +69,14 @@ func (b *Board) Guarded() uint64 {
 	return b.guarded.Load()
 }
 
-// Expired returns a version. The term of all that was vouched for before that has run out.
-func (b *Board) Expired() uint64 { return b.expired.Load() }
-
 // Allows reports whether a guarded directory may be displaced in the batch under way, which has recorded some
-// result of Expired.
+// version of the Expiry.
 func (b *Board) Allows(need Need, expired uint64) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for above := range upFrom(need.Path) {
 		a := b.open[above]
-		if a == nil || a.version == 0 || a.version > expired {
+		if a == nil || !a.isRipe(expired) {
 			continue
 		}
 		a.used = time.Now()
@@ -90,24 +92,16 @@ func (b *Board) Allows(need Need, expired uint64) bool {
 // Announce returns once Allows would pass these, or none is guarded, or ctx has ended. That lasts until release is
 // called, and for a moment longer.
 func (b *Board) Announce(ctx context.Context, needs []Need) (release func()) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
 	held := make([]*announcement, len(needs))
+	b.mu.Lock()
 	for i, need := range needs {
 		held[i] = b.cover(need)
 		held[i].holds++
 	}
+	b.mu.Unlock()
 	b.wake()
 	for _, a := range held {
-		for (a.version == 0 || a.version > b.expired.Load()) && b.isOpen(a) && ctx.Err() == nil {
-			changed := b.changed
-			b.mu.Unlock()
-			select {
-			case <-changed:
-			case <-ctx.Done():
-			}
-			b.mu.Lock()
-		}
+		b.waitOut(ctx, a)
 	}
 	return sync.OnceFunc(func() {
 		b.mu.Lock()
@@ -119,8 +113,22 @@ func (b *Board) Announce(ctx context.Context, needs []Need) (release func()) {
 	})
 }
 
-// isOpen reports whether an announcement that is held still stands. All end when nothing is guarded.
-func (b *Board) isOpen(a *announcement) bool { return b.guarded.Load() != 0 && b.open[a.path] == a }
+// waitOut is for an announcement that is held. All end when nothing is guarded.
+func (b *Board) waitOut(ctx context.Context, a *announcement) {
+	for ctx.Err() == nil {
+		expired, changed := b.cfg.Expiry.watch()
+		b.mu.Lock()
+		over := a.isRipe(expired) || b.guarded.Load() == 0 || b.open[a.path] != a
+		b.mu.Unlock()
+		if over {
+			return
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+}
 
 // cover returns the earliest announcement at or above a directory. If there is none, it makes one.
 func (b *Board) cover(need Need) (earliest *announcement) {

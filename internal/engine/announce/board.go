@@ -15,7 +15,8 @@
 //   - Notices call a version settled only once every write that was checked without its guard has been published.
 //   - A term is told only with a read lease, and ends with that. So it is out of use leases.Term after it was last told.
 //   - The published row bounds every term that may be in use, so the next epoch knows how long to wait.
-//   - An announcement lets writes pass only until the row is about to lose it, and only in its own epoch.
+//   - An announcement lets writes pass only until the row is about to lose it.
+//   - Announcements outlast epochs, and so does the time that a server has waited. So short epochs starve no write.
 //   - If the row cannot be changed, no more terms are told. Writes then wait until none is in use.
 package announce
 
@@ -27,7 +28,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/coppicefs/coppice/internal/base/planted"
 	"github.com/coppicefs/coppice/internal/core/catalog"
 )
 
@@ -54,6 +54,8 @@ type Config struct {
 	Checked func() uint64
 	// Published returns a version that has been published.
 	Published func() uint64
+	// Expiry is shared by all the epochs of one committer.
+	Expiry *Expiry
 }
 
 // Board holds the announcements of one epoch.
@@ -61,10 +63,10 @@ type Board struct {
 	cfg     Config
 	news    chan struct{}
 	guarded atomic.Uint64 // Directories that were made by this version are guarded. With 0 none is.
-	expired atomic.Uint64 // The term of all that was vouched for before this version has run out.
 
 	// These belong to Run.
 	row      *catalog.Announcements // This is the published one.
+	undated  bool                   // It has announcements from an earlier epoch, without their versions.
 	settling settling
 	failed   time.Time
 
@@ -72,12 +74,11 @@ type Board struct {
 	terms   terms
 	settled uint64 // Notices tell this.
 	open    map[string]*announcement
-	changed chan struct{} // It is closed, and replaced, when more writes may be able to pass.
 }
 
 // New returns the Board of an epoch that has just taken over at a version, which has this catalog. Call Run next.
 func New(cfg Config, version uint64, rows catalog.Catalog) *Board {
-	b := &Board{cfg: cfg, news: make(chan struct{}, 1), open: map[string]*announcement{}, changed: make(chan struct{})}
+	b := &Board{cfg: cfg, news: make(chan struct{}, 1), open: map[string]*announcement{}}
 	row, err := catalog.Announced.Get(rows, "")
 	b.row = row.Value
 	inherited := time.Duration(b.row.GetLongestMs()) * time.Millisecond
@@ -88,8 +89,24 @@ func New(cfg Config, version uint64, rows catalog.Catalog) *Board {
 		b.guarded.Store(version)
 		b.settled = version
 		b.terms.inherit(inherited, err == nil)
+		b.inherit(version, inherited)
 	}
 	return b
+}
+
+// inherit keeps the row's announcements open until their writes have had time to come again.
+func (b *Board) inherit(version uint64, term time.Duration) {
+	for i, path := range b.row.GetPaths() {
+		a := &announcement{path: path, version: version}
+		if versions := b.row.GetVersions(); i < len(versions) && versions[i] != 0 {
+			a.version = versions[i]
+		} else {
+			b.undated = true
+		}
+		a.keepFor(withMargin(term) + inheritedLinger)
+		b.open[path] = a
+	}
+	b.cfg.Expiry.await(version, term)
 }
 
 // Run keeps the row until ctx ends.
@@ -124,7 +141,8 @@ func (b *Board) step(ctx context.Context) bool {
 	if !b.mayCommit() {
 		return true
 	}
-	if len(added) > 0 || row.GetLongestMs() != b.row.GetLongestMs() || !slices.Equal(row.GetPaths(), b.row.GetPaths()) {
+	same := row.GetLongestMs() == b.row.GetLongestMs() && slices.Equal(row.GetPaths(), b.row.GetPaths())
+	if len(added) > 0 || b.undated || !same {
 		b.publish(ctx, row, added)
 	}
 	b.mu.Lock()
@@ -152,7 +170,7 @@ func (b *Board) chooseTerm() time.Duration {
 		b.settled, b.settling = 0, settling{}
 		b.guarded.Store(0)
 		clear(b.open)
-		b.broadcast()
+		b.cfg.Expiry.raise(0) // This wakes the writes that wait.
 	}
 	return wanted
 }
@@ -162,13 +180,15 @@ func (b *Board) nextRow(wanted time.Duration) (row *catalog.Announcements, added
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	maps.DeleteFunc(b.open, func(_ string, a *announcement) bool { return a.isIdle() })
-	for _, a := range b.open {
+	row = &catalog.Announcements{LongestMs: uint32(max(wanted, b.terms.longest()).Milliseconds())}
+	for _, path := range slices.Sorted(maps.Keys(b.open)) {
+		a := b.open[path]
+		row.Paths, row.Versions = append(row.Paths, path), append(row.Versions, a.version)
 		if a.version == 0 {
 			added = append(added, a)
 		}
 	}
-	longest := max(wanted, b.terms.longest())
-	return &catalog.Announcements{Paths: slices.Sorted(maps.Keys(b.open)), LongestMs: uint32(longest.Milliseconds())}, added
+	return row, added
 }
 
 // publish commits a row, and starts the wait of the announcements that it adds.
@@ -178,7 +198,7 @@ func (b *Board) publish(ctx context.Context, row *catalog.Announcements, added [
 		b.failed = time.Now()
 		return
 	}
-	b.row = row
+	b.row, b.undated = row, false
 	if len(added) == 0 {
 		return
 	}
@@ -187,21 +207,7 @@ func (b *Board) publish(ctx context.Context, row *catalog.Announcements, added [
 	for _, a := range added {
 		a.version = version
 	}
-	wait := withMargin(b.terms.longest())
-	if planted.On(planted.SkipTerm) {
-		wait = 0
-	}
-	time.AfterFunc(wait, func() {
-		b.mu.Lock()
-		defer b.mu.Unlock()
-		b.expired.Store(max(version, b.expired.Load()))
-		b.broadcast()
-	})
-}
-
-func (b *Board) broadcast() {
-	close(b.changed)
-	b.changed = make(chan struct{})
+	b.cfg.Expiry.await(version, b.terms.longest())
 }
 
 // settling is the way of a version to being settled: it ages, is guarded, and waits for the unguarded writes.

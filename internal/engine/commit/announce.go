@@ -25,6 +25,7 @@ func (seq *sequencer) startAnnouncing(ctx context.Context, head *commitlog.State
 		Crowd: seq.cfg.Crowd, Young: seq.cfg.Young, Term: seq.cfg.VouchFor,
 		Mounts: seq.leases.Holders, Checked: seq.leases.AfterBatch,
 		Published: func() uint64 { return max(seq.published.Load(), seq.root.Head.Number) },
+		Expiry:    &seq.expiry,
 		Commit: func(ctx context.Context, row catalog.Change) (uint64, error) {
 			return seq.commitOwnRows(ctx, []catalog.Change{row})
 		},
@@ -36,7 +37,7 @@ func (seq *sequencer) startAnnouncing(ctx context.Context, head *commitlog.State
 // recordExpired has the commit say which terms its writes take to be over. A mount whose clock has stood still learns
 // of that from its next lookup.
 func (b *batch) recordExpired() error {
-	b.expired = b.sequencer.board.Expired()
+	b.expired = b.sequencer.expiry.Version()
 	if b.expired == 0 || b.sequencer.board.Guarded() == 0 {
 		return nil
 	}

@@ -150,6 +150,7 @@ type Committer struct {
 
 	leaseTable    atomic.Pointer[leases.Table]   // It is nil between epochs.
 	announcements atomic.Pointer[announce.Board] // An epoch sets it before its leaseTable.
+	expiry        announce.Expiry
 }
 
 // New returns a Committer that refuses everything until it is Run.

@@ -149,6 +149,19 @@ var vouchingCases = map[string]func(*world, *mount){
 		m.expectReads(1, "/a/b/c")
 		w.expectAnnounced(op("mv /a /moved"))
 	},
+	"a move gets through epochs that are shorter than the term": func(w *world, m *mount) {
+		moved := make(chan *api.Outcome)
+		go func() { moved <- w.send(committest.WriteOf(op("mv /a /moved"))) }()
+		for range 20 {
+			select {
+			case <-moved:
+				return
+			case <-time.After(shortestTerm * 3 / 4):
+				w.failOver()
+			}
+		}
+		w.Errorf("it was applied only when they ended: %v", <-moved)
+	},
 	"nothing waits once the crowd has gone": func(w *world, m *mount) {
 		m.Close()
 		committest.Pass(5 * time.Second)
