@@ -65,3 +65,27 @@ func TestNearbyDirectoriesComeInWholeLevelsToThoseWhoMayReadThem(t *testing.T) {
 		}
 	}
 }
+
+func TestVouchingShowsNoMoreThanLookupsWould(t *testing.T) {
+	l := newLab(t)
+	settled := l.prepare("mkdir /organs/liver/a/b -p; mkdir /organs/kidney/c -p")
+	l.prepare("mkdir /organs/liver/young/d -p; mkdir /organs/liver/a/young")
+	h := l.holder("r:/organs/liver")
+	for path, want := range map[string][]string{
+		"/organs/liver":       {"/organs/liver", "/organs/liver/a", "/organs/liver/a/b"},
+		"/organs/liver/young": nil,
+		"/organs":             nil,
+	} {
+		stat := &api.Stat{Paths: []string{path}, Settled: settled}
+		stats := l.ask(h, &api.Request{Request: &api.Request_Stat{Stat: stat}}).GetStats()
+		var shown []string
+		for _, found := range stats.GetDirectories() {
+			if shown = append(shown, found.GetPath()); !found.GetVouched() {
+				t.Errorf("it is shown %v", found)
+			}
+		}
+		if vouched := stats.GetFound()[0].GetVouched(); !slices.Equal(shown, want) || vouched == (path == "/organs/liver/young") {
+			t.Errorf("with %s it is shown %q, and not %q; that itself is vouched for: %v", path, shown, want, vouched)
+		}
+	}
+}

@@ -22,6 +22,9 @@ func RunCrowded(t *testing.T, seed uint64, ack api.Ack) Tally {
 	s := drawSettings(seed)
 	s.crowded, s.dice = true, dice{rand.New(rand.NewPCG(seed, 0xc20d))}
 	s.commit.Crowd, s.commit.Young = 1, ms<<(seed%3*4)
+	if s.rival >= 0 { // Epochs then last a fraction of a second, and each must hear from all holders before a directory moves.
+		s.grace = 3 * time.Minute
+	}
 	return run(t, s.under(ack))
 }
 
