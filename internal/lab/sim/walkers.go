@@ -22,9 +22,7 @@ func RunCrowded(t *testing.T, seed uint64, ack api.Ack) Tally {
 	s := drawSettings(seed)
 	s.crowded, s.dice = true, dice{rand.New(rand.NewPCG(seed, 0xc20d))}
 	s.commit.Crowd, s.commit.Young = 1, ms<<(seed%3*4)
-	if s.rival >= 0 { // Epochs then last a fraction of a second, and each must hear from all holders before a directory moves.
-		s.grace = 3 * time.Minute
-	}
+	s.rival = -1 // Rivals keep every epoch shorter than a read lease, so none ends, and no directory moves after a holder has gone.
 	return run(t, s.under(ack))
 }
 

@@ -14,6 +14,7 @@ var totals = map[string]string{
 	"writes_rechecked":     "Writes checked again after a lost swing.",
 	"writes_parked":        "Writes that waited for a block from the store, or for mounts.",
 	"recalls":              "Times that a write waited for mounts to give up their leases on a directory.",
+	"announcements":        "Times that a write waited for the announcement that it would displace a directory.",
 	"writes_shed":          "Writes refused as overloaded.",
 	"pages_paced":          "Pages of listings that took their turn, because others were at work.",
 	"transactions_paced":   "Large transactions that took their turn, because others were at work.",
