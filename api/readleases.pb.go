@@ -36,8 +36,9 @@ type Poll struct {
 	// This is the serial of the last Notice that has arrived, if that is later than seen. A client whose kernel keeps
 	// names has obeyed a recall only when those have expired.
 	Heard         uint64   `protobuf:"varint,8,opt,name=heard" json:"heard,omitempty"`
-	Unused        []string `protobuf:"bytes,9,rep,name=unused" json:"unused,omitempty"` // It has given up these very places; up to MaxPlaces.
-	Soon          bool     `protobuf:"varint,10,opt,name=soon" json:"soon,omitempty"`   // It is to be answered within a quarter of a second, so that most of a term is always left.
+	Unused        []string `protobuf:"bytes,9,rep,name=unused" json:"unused,omitempty"`         // It has given up these very places; up to MaxPlaces.
+	Soon          bool     `protobuf:"varint,10,opt,name=soon" json:"soon,omitempty"`           // It is to be answered within a quarter of a second, so that most of a term is always left.
+	Published     uint64   `protobuf:"varint,11,opt,name=published" json:"published,omitempty"` // the highest that any Notice has had
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -142,21 +143,32 @@ func (x *Poll) GetSoon() bool {
 	return false
 }
 
+func (x *Poll) GetPublished() uint64 {
+	if x != nil {
+		return x.Published
+	}
+	return 0
+}
+
 // Notice answers a Poll. The client obeys its recalls first, and only then takes its grants and its term.
 // Recalls and questions are repeated until a poll has seen them.
 type Notice struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Lease         uint64                 `protobuf:"fixed64,1,opt,name=lease" json:"lease,omitempty"` // 0 if none can be had now, as on a tree that has not been upgraded
-	Serial        uint64                 `protobuf:"varint,2,opt,name=serial" json:"serial,omitempty"`
-	TermMs        uint32                 `protobuf:"varint,3,opt,name=term_ms,json=termMs" json:"term_ms,omitempty"` // The lease lasts at least so long from when the poll was sent.
-	Recalls       []string               `protobuf:"bytes,4,rep,name=recalls" json:"recalls,omitempty"`              // The client gives up every place at or beneath these paths.
-	Places        []string               `protobuf:"bytes,5,rep,name=places" json:"places,omitempty"`                // These are granted.
-	Version       uint64                 `protobuf:"varint,6,opt,name=version" json:"version,omitempty"`             // The places of this notice cover only what was read at this version or later.
-	Questions     []*Question            `protobuf:"bytes,7,rep,name=questions" json:"questions,omitempty"`
-	Lapsed        bool                   `protobuf:"varint,8,opt,name=lapsed" json:"lapsed,omitempty"`        // The lease that the poll named has ended, so writes may have stopped waiting for it.
-	Subtrees      []string               `protobuf:"bytes,9,rep,name=subtrees" json:"subtrees,omitempty"`     // These are granted, and cover what the places do.
-	Quiet         uint64                 `protobuf:"varint,10,opt,name=quiet" json:"quiet,omitempty"`         // There is no use in asking for a subtree that has changed after this version.
-	Published     uint64                 `protobuf:"varint,11,opt,name=published" json:"published,omitempty"` // This version has been published.
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Lease     uint64                 `protobuf:"fixed64,1,opt,name=lease" json:"lease,omitempty"` // 0 if none can be had now, as on a tree that has not been upgraded
+	Serial    uint64                 `protobuf:"varint,2,opt,name=serial" json:"serial,omitempty"`
+	TermMs    uint32                 `protobuf:"varint,3,opt,name=term_ms,json=termMs" json:"term_ms,omitempty"` // The lease lasts at least so long from when the poll was sent.
+	Recalls   []string               `protobuf:"bytes,4,rep,name=recalls" json:"recalls,omitempty"`              // The client gives up every place at or beneath these paths.
+	Places    []string               `protobuf:"bytes,5,rep,name=places" json:"places,omitempty"`                // These are granted.
+	Version   uint64                 `protobuf:"varint,6,opt,name=version" json:"version,omitempty"`             // The places of this notice cover only what was read at this version or later.
+	Questions []*Question            `protobuf:"bytes,7,rep,name=questions" json:"questions,omitempty"`
+	Lapsed    bool                   `protobuf:"varint,8,opt,name=lapsed" json:"lapsed,omitempty"`        // The lease that the poll named has ended, so writes may have stopped waiting for it.
+	Subtrees  []string               `protobuf:"bytes,9,rep,name=subtrees" json:"subtrees,omitempty"`     // These are granted, and cover what the places do.
+	Quiet     uint64                 `protobuf:"varint,10,opt,name=quiet" json:"quiet,omitempty"`         // There is no use in asking for a subtree that has changed after this version.
+	Published uint64                 `protobuf:"varint,11,opt,name=published" json:"published,omitempty"` // This version has been published.
+	// If this is not 0, the first recall is a new committer's, and all that the client knows is still true. Before a poll
+	// has seen this notice, the client may ask for up to so many of its places again. Those that are granted cover what
+	// they did before.
+	Keep          uint32 `protobuf:"varint,12,opt,name=keep" json:"keep,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -264,6 +276,13 @@ func (x *Notice) GetQuiet() uint64 {
 func (x *Notice) GetPublished() uint64 {
 	if x != nil {
 		return x.Published
+	}
+	return 0
+}
+
+func (x *Notice) GetKeep() uint32 {
+	if x != nil {
+		return x.Keep
 	}
 	return 0
 }
@@ -414,7 +433,7 @@ var File_api_readleases_proto protoreflect.FileDescriptor
 
 const file_api_readleases_proto_rawDesc = "" +
 	"\n" +
-	"\x14api/readleases.proto\x12\acoppice\"\xec\x01\n" +
+	"\x14api/readleases.proto\x12\acoppice\"\x8a\x02\n" +
 	"\x04Poll\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\fR\x06client\x12\x12\n" +
 	"\x04seen\x18\x02 \x01(\x04R\x04seen\x12\x16\n" +
@@ -426,7 +445,8 @@ const file_api_readleases_proto_rawDesc = "" +
 	"\x05heard\x18\b \x01(\x04R\x05heard\x12\x16\n" +
 	"\x06unused\x18\t \x03(\tR\x06unused\x12\x12\n" +
 	"\x04soon\x18\n" +
-	" \x01(\bR\x04soon\"\xb4\x02\n" +
+	" \x01(\bR\x04soon\x12\x1c\n" +
+	"\tpublished\x18\v \x01(\x04R\tpublished\"\xc8\x02\n" +
 	"\x06Notice\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x06R\x05lease\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x17\n" +
@@ -439,7 +459,8 @@ const file_api_readleases_proto_rawDesc = "" +
 	"\bsubtrees\x18\t \x03(\tR\bsubtrees\x12\x14\n" +
 	"\x05quiet\x18\n" +
 	" \x01(\x04R\x05quiet\x12\x1c\n" +
-	"\tpublished\x18\v \x01(\x04R\tpublished\"\xd4\x01\n" +
+	"\tpublished\x18\v \x01(\x04R\tpublished\x12\x12\n" +
+	"\x04keep\x18\f \x01(\rR\x04keep\"\xd4\x01\n" +
 	"\bQuestion\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05files\x18\x02 \x03(\fR\x05files\x12\x10\n" +

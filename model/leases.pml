@@ -10,9 +10,20 @@
 // only if the directory has not changed after the quiet in its row. With KERNEL the mount's kernel may keep an answer,
 // which expires in its own time, but before the term under which it was given.
 //
+// A new committer lets the mount keep its place, if that asks for it again before it acknowledges the first recall.
+// With GAP, the tree may change before the takeover with no regard to the row, once every term has run out. A recovery
+// does that, and so does an epoch that cannot read the rows. With TWICE there are two takeovers.
+//
 // check: pass -DSOUND
 // check: pass -DSUBTREE
 // check: pass -DKERNEL
+// check: pass -DGAP
+// check: pass -DTWICE
+// check: fail -DGAP -DKEEP_OVER_GAP    a place is kept though an epoch has committed of which the mount has not heard
+// check: fail -DKEEP_ANY_LEASE         a place is kept under another lease than that of its grant
+// check: fail -DKEEP_ACKED             the first recall is acknowledged before the place has been granted again
+// check: fail -DKEEP_REFUSED           a place is kept though it was not granted again
+// check: fail -DKERNEL -DREFUSED_ACK   the loss of such a place is acknowledged while the kernel keeps the name
 // check: fail -DSUBTREE -DEARLY_QUIET  a subtree is granted before its holder's quiet is published
 // check: fail -DKERNEL -DEARLY_ACK     a recall is acknowledged while the kernel keeps the name
 // check: fail -DKERNEL -DRETURN_KEPT   a write returns a place while the kernel keeps the name
@@ -51,11 +62,24 @@
 #define RETURN_KEPT 0
 #endif
 
+#ifndef KEEP_OVER_GAP
+#define KEEP_OVER_GAP 0
+#endif
+#ifndef KEEP_ANY_LEASE
+#define KEEP_ANY_LEASE 0
+#endif
+#ifdef TWICE
+#define EPOCHS 3
+#else
+#define EPOCHS 2
+#endif
+
 #define MOVES 1
 #define POLLS 3
 
 // A version is a number of moves. The row holds the newest lease, or 0.
 byte epoch, published, publishedRow, leases;
+byte author;         // the epoch of the newest published commit, or EPOCHS for the gap
 byte publishedQuiet; // A quiet is one more than the version that it stands for, or 0 if there is none.
 
 typedef Committer {
@@ -65,27 +89,35 @@ typedef Committer {
 	byte granted;         // the serial of the notice that granted the place, or 0
 	byte recallSerial;    // that of the first notice with the recall
 	byte timer;           // the last poll that was sent before the timer was set
+	byte follows;         // the author at the takeover
 	bool recall, unknown, lapsed, waiting, cleared
 }
-Committer c[2];
+Committer c[EPOCHS];
 #define C c[e]
 
 byte polls, expired;      // Terms that count from the polls up to expired have run out.
 byte until, lease, seen;  // The mount's term counts from the poll until.
 bool place, known;
+bool keeping;             // The place is from an earlier epoch, and has yet to be granted again.
+byte heardAuthor;
 byte since, answer;
 bool kept, lingering;     // The kernel has an answer, and that has been recalled.
 byte keptAnswer, keptUntil, obeyed;
 
-bool polling, answered, nRecall, nPlace; // the poll under way, and its notice
-byte nLease, nSerial, nVersion, nTerm;
+bool polling, answered, nRecall, nPlace, nKeep; // the poll under way, and its notice
+byte nAuthor, nLease, nSerial, nVersion, nTerm;
 
 bool writing, misled;     // the mount's own write, on its way
 byte wLease, wSeen;
 
 #define VALID (until > expired)
 #define COVERED (place && known && VALID && answer >= since)
+#ifdef KEEP_ACKED
 #define OBEYED (lingering -> obeyed : seen)
+#else
+#define OBEYED (keeping -> 0 : (lingering -> obeyed : seen))
+#endif
+#define MAY_KEEP (C.unknown && (KEEP_ANY_LEASE || lease == C.lease) && (KEEP_OVER_GAP || heardAuthor == C.follows))
 #define UNKNOWN (C.unknown && (!SUBTREE || C.applied < C.inherited))
 #define LISTED (!SUBTREE || C.applied < (EARLY_QUIET -> C.quiet : publishedQuiet))
 #define SENT(s) (s > 10 * e && s <= C.serial)
@@ -103,10 +135,13 @@ inline forget() {
 
 proctype committer(byte e) {
 	C.serial = 10 * e;
-	if
+end0:	if
 	:: e == 0
-	:: d_step { e == 1 -> // the takeover
-		epoch = 1; C.applied = published; C.row = publishedRow; C.quiet = publishedQuiet; C.inherited = publishedQuiet;
+	:: d_step { e == epoch + 1 -> // the takeover
+#ifdef GAP
+		if :: expired == polls && published < MOVES -> published++; author = EPOCHS :: else fi;
+#endif
+		epoch = e; C.follows = author; C.applied = published; C.row = publishedRow; C.quiet = publishedQuiet; C.inherited = publishedQuiet;
 #ifndef NO_INHERIT
 		C.lease = C.row; C.unknown = C.row != 0; C.recall = C.unknown; C.timer = polls
 #endif
@@ -114,7 +149,7 @@ proctype committer(byte e) {
 	fi;
 end:	do
 	:: d_step { epoch == e && (published != C.applied || publishedRow != C.row || publishedQuiet != C.quiet) ->
-		published = C.applied; publishedRow = C.row; publishedQuiet = C.quiet
+		published = C.applied; publishedRow = C.row; publishedQuiet = C.quiet; author = e
 	}
 	:: d_step { SUBTREE && polling && C.lease != 0 && !C.lapsed && C.quiet <= C.applied -> C.quiet = C.applied + 1 }
 
@@ -134,6 +169,7 @@ end:	do
 #ifdef RECALL_ONCE
 		nRecall = C.recall && C.recallSerial == 0;
 #endif
+		nKeep = nRecall && MAY_KEEP; nAuthor = author;
 		C.recallSerial = (C.recall && C.recallSerial == 0 -> C.serial : C.recallSerial);
 		if
 		:: (NO_BAR || !C.waiting) && LISTED ->
@@ -175,35 +211,58 @@ end:	do
 }
 
 inline endPoll() {
-	polling = false; answered = false; nRecall = false; nPlace = false; nLease = 0; nSerial = 0; nVersion = 0; nTerm = 0
+	polling = false; answered = false; nRecall = false; nPlace = false; nKeep = false;
+	nAuthor = 0; nLease = 0; nSerial = 0; nVersion = 0; nTerm = 0
+}
+
+inline drop() {
+	place = false; since = 0; known = false; answer = 0; keeping = false
+}
+
+// The mount gives up a place that it has not been granted again.
+inline endKeeping() {
+#ifndef REFUSED_ACK
+	if :: kept -> lingering = true; obeyed = 0 :: else fi;
+#endif
+#ifdef KEEP_REFUSED
+	keeping = false
+#else
+	drop()
+#endif
 }
 
 active proctype mount() {
-	atomic { run committer(0); run committer(1) }
+	atomic { run committer(0); run committer(1);
+#ifdef TWICE
+		run committer(2)
+#endif
+	}
 end:	do
 	:: d_step { !polling && polls < POLLS -> polls++; polling = true }
 	:: d_step { polling -> endPoll() }
 	:: d_step { answered ->
 		// A place that the kernel has is used until that expires, unless the lease is another.
-		if :: nRecall && (!kept || nLease != lease) -> place = false; since = 0; known = false; answer = 0 :: else fi;
+		if :: nKeep -> keeping = place; nRecall = false :: else fi;
+		if :: nRecall && (!kept || nLease != lease) -> drop() :: else fi;
 #ifndef EARLY_ACK
 		if :: nRecall && kept && !lingering -> lingering = true; obeyed = seen :: else fi;
 #endif
-		if :: nPlace -> place = true; since = nVersion :: else fi;
+		if :: nPlace -> place = true; since = (keeping -> since : nVersion); keeping = false :: else fi;
 #ifdef COVER_OLD
 		since = 0;
 #endif
-		seen = nSerial; lease = nLease; until = nTerm;
+		seen = nSerial; heardAuthor = nAuthor; lease = nLease; until = nTerm;
 #ifdef TERM_FROM_ANSWER
 		until = polls + 1;
 #endif
 		endPoll()
 	}
+	:: d_step { keeping && !polling -> endKeeping() }
 	:: d_step { expired < polls && !(kept && keptUntil == expired + 1) -> expired++ }
 #ifdef KERNEL
 	:: d_step { COVERED && !kept -> kept = true; keptAnswer = answer; keptUntil = until }
 	:: d_step { kept ->
-		if :: lingering -> place = false; since = 0; known = false; answer = 0 :: else fi;
+		if :: lingering -> drop() :: else fi;
 		kept = false; lingering = false; keptAnswer = 0; keptUntil = 0; obeyed = 0
 	}
 	:: kept && keptAnswer != published -> assert(false)
@@ -212,7 +271,7 @@ end:	do
 #if !FROZEN
 	:: COVERED && answer != published -> assert(false)
 	:: d_step { !writing && place && (RETURN_KEPT || !kept) ->
-		place = false; since = 0; known = false; answer = 0; writing = true; wSeen = seen
+		drop(); writing = true; wSeen = seen
 	}
 #else
 	:: d_step { !writing && COVERED && answer != published -> writing = true; misled = true; wLease = lease }

@@ -45,7 +45,9 @@ const (
 	SkipAsking      Bug = "skip-asking"
 	LeaseForEver    Bug = "lease-for-ever"
 	CoverOldAnswers Bug = "cover-old-answers"
-	KeepTraces      Bug = "keep-traces" // A lock can be resumed though another has had it.
+	KeepOverGaps    Bug = "keep-over-gaps" // A mount keeps its places though it has missed an epoch, such as a recovery.
+	KeepRefused     Bug = "keep-refused"   // It keeps those that a new committer has not granted again.
+	KeepTraces      Bug = "keep-traces"    // A lock can be resumed though another has had it.
 )
 
 // The hazards of answering a write before the bucket has it, which the simulation must catch.

@@ -27,16 +27,17 @@ const (
 
 // poll is a Poll that has not been answered.
 type poll struct {
-	holder   *holder
-	named    uint64 // This is the lease that its client had.
-	heard    uint64 // Its client has had the notices up to this serial.
-	every    time.Duration
-	places   []string
-	subtrees []string
-	arrived  time.Time
-	term     time.Duration // The lease lasts so long from the arrival.
-	timer    *time.Timer
-	done     func(*api.Notice, *api.Error)
+	holder    *holder
+	named     uint64 // This is the lease that its client had.
+	heard     uint64 // Its client has had the notices up to this serial.
+	published uint64 // They have told it of the versions up to this.
+	every     time.Duration
+	places    []string
+	subtrees  []string
+	arrived   time.Time
+	term      time.Duration // The lease lasts so long from the arrival.
+	timer     *time.Timer
+	done      func(*api.Notice, *api.Error)
 }
 
 // CheckPoll refuses a poll that is malformed.
@@ -85,7 +86,7 @@ func (t *Table) Poll(who string, req *api.Poll, done func(*api.Notice, *api.Erro
 	h.renew(now)
 	p := &poll{
 		holder: h, named: req.GetLease(), every: pollEvery, places: req.GetPlaces(), subtrees: req.GetSubtrees(),
-		arrived: now, term: max(0, h.until.Sub(now)), done: done,
+		arrived: now, term: max(0, h.until.Sub(now)), published: req.GetPublished(), done: done,
 	}
 	if heard := cmp.Or(req.GetHeard(), req.GetSeen()); h.sent(heard) {
 		p.heard = heard
@@ -220,6 +221,8 @@ func (t *Table) answer(ctx context.Context, polls []*poll, slow *sync.WaitGroup)
 
 // notice makes the answer to a poll, but for the version of its grants.
 func (t *Table) notice(p *poll) *api.Notice {
+	t.noticing.Lock()
+	defer t.noticing.Unlock()
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	h := p.holder
@@ -254,6 +257,7 @@ func (t *Table) notice(p *poll) *api.Notice {
 			n.Questions = append(n.Questions, o.question)
 		} else {
 			n.Recalls = append(n.Recalls, o.recall)
+			n.Keep = max(n.Keep, t.mayKeep(p, o))
 		}
 	}
 	return n

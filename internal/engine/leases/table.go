@@ -10,6 +10,7 @@
 //   - No place is granted where a write is waiting, so no write starves.
 //   - A lease has a row in the catalog before its holder hears of it. Places are only in this table, which lasts one
 //     epoch. So the next epoch takes each listed mount to hold every directory, and recalls "/" from it.
+//     The mount may first ask for its places again: see inherit.go.
 //   - A poll is answered only after the register has shown, since the poll arrived, that this epoch is the newest.
 //     So no lease outlasts the epoch by more than a Term.
 //   - A lease does not outlast, by more than a Term, an order that its holder has not acknowledged.
@@ -29,7 +30,6 @@ import (
 	"github.com/google/btree"
 
 	"github.com/coppicefs/coppice/api"
-	"github.com/coppicefs/coppice/internal/base/planted"
 	"github.com/coppicefs/coppice/internal/core/catalog"
 )
 
@@ -72,12 +72,17 @@ type Table struct {
 	applying sync.Mutex // It is held while a batch is filled, and is taken before mu.
 	applied  uint64     // This is the newest version, published or not.
 	past     past
+	// lastEpochStart is the first version of the last epoch that committed before this one, or 0 if that is not known.
+	lastEpochStart uint64
 
 	// These let most writes pass without the mutex. They change under it.
 	unknownQuiet   atomic.Uint64              // This is the highest quiet of the holders of earlier epochs, while any is unknown.
 	subtreeLengths [maxPlace + 2]atomic.Int32 // It counts the keys of subtrees by their length.
 	// A key is added to subtrees, or removed, under this too. Writes take only this, since polls keep mu busy.
 	subtreeKeys sync.RWMutex
+
+	// Those who make notices queue here, so that a poll or a write waits at mu for only one of them.
+	noticing sync.Mutex
 
 	mu       sync.RWMutex
 	closed   bool
@@ -154,31 +159,6 @@ func New(cfg Config, version uint64) *Table {
 	}
 	t.past.note(version, cfg.Quiet)
 	return t
-}
-
-// Inherit takes over the leases that a catalog lists. If it cannot be read, the table waits as for a silent holder.
-func (t *Table) Inherit(rows catalog.Catalog) {
-	if planted.On(planted.ForgetLeases) {
-		return
-	}
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	for row, err := range catalog.ReadLeases.Scan(rows, "") {
-		lease, client := catalog.Number(row.Key), string(row.Value.GetClient())
-		quiet := row.Value.GetQuiet()
-		if err != nil {
-			lease, client, quiet = unread, "", t.applied
-		}
-		h := t.add(lease, client)
-		h.quiet, h.wantedQuiet = quiet, quiet
-		t.unknownQuiet.Store(max(quiet, t.unknownQuiet.Load()))
-		if quiet > 0 {
-			t.unknownSubtrees[h.orders[0]] = true
-		}
-		h.state, h.listed = live, true
-		t.unknown[h.orders[0]] = true
-		t.reachable = t.start
-	}
 }
 
 // Run answers polls until ctx ends, and then fails those that it holds.

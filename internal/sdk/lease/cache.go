@@ -10,6 +10,7 @@
 //     this process, wherever it falls, extends the lease.
 //   - A place covers only what was read at the version of its grant, or later.
 //   - A notice's recalls are obeyed before its term is used, and before any poll or write says that it was seen.
+//     Places that outlast a new committer's recall are the exception: see keep.go.
 package lease
 
 import (
@@ -75,6 +76,7 @@ type Cache struct {
 	published, quiet uint64 // These are as in the latest notice.
 	kept             kept
 	unobeyed         []unobeyed // These are oldest first.
+	keeping          *keeping   // It is nil unless a new committer is being asked for the places.
 
 	// The next poll asks for the first two, and gives up the third.
 	wanted, wantedSubtrees, unused []string
@@ -159,7 +161,7 @@ func (c *Cache) Held(id, child string) (Answer, bool) {
 	}
 	answer.Version = max(answer.Version, seen, c.published)
 	answer.Leased = true
-	recalled := func(u unobeyed) bool { return api.Within(answer.Found.GetPath(), u.top) }
+	recalled := func(u unobeyed) bool { return u.covers(answer.Found.GetPath()) }
 	if !slices.ContainsFunc(c.unobeyed, recalled) {
 		answer.Until = c.lease.until
 	}

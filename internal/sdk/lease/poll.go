@@ -67,7 +67,7 @@ func (c *Cache) signal() {
 
 func (c *Cache) run(ctx context.Context) {
 	for ctx.Err() == nil {
-		poll, sent := c.nextPoll(), c.options.Now()
+		poll, sent := c.nextPoll(ctx), c.options.Now()
 		notice, err := c.send(ctx, poll)
 		c.mu.Lock()
 		hadLease := c.seen != 0
@@ -92,22 +92,29 @@ func (c *Cache) run(ctx context.Context) {
 	}
 }
 
-func (c *Cache) nextPoll() *api.Poll {
+func (c *Cache) nextPoll(ctx context.Context) *api.Poll {
 	select {
 	case <-c.news:
 	default:
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	poll := &api.Poll{Lease: c.lease.id, Seen: c.seen, Soon: c.options.Lingering != nil}
+	poll := &api.Poll{Lease: c.lease.id, Seen: c.seen, Published: c.published, Soon: c.options.Lingering != nil}
+	if c.keeping != nil && !c.askToKeep(poll) {
+		c.endKeeping(ctx)
+	}
 	for len(c.unobeyed) > 0 && c.unobeyed[0].over() {
-		c.drop(c.unobeyed[0].top)
+		if top := c.unobeyed[0].top; top != "" {
+			c.drop(top)
+		}
 		c.unobeyed = c.unobeyed[1:]
 	}
 	if len(c.unobeyed) > 0 {
 		poll.Seen, poll.Heard = c.unobeyed[0].before, c.seen
 	}
-	if c.mayAsk || (len(c.wanted) > 0 && !c.willAsk && time.Since(c.lastAsk) >= askGap) {
+	if c.keeping != nil {
+		poll.Seen, poll.Heard = 0, c.seen
+	} else if c.mayAsk || (len(c.wanted) > 0 && !c.willAsk && time.Since(c.lastAsk) >= askGap) {
 		c.lastAsk = time.Now()
 		poll.Places, poll.Subtrees = c.wanted, c.wantedSubtrees
 		c.wanted, c.wantedSubtrees = nil, nil
@@ -148,18 +155,31 @@ func (c *Cache) send(ctx context.Context, poll *api.Poll) (*api.Notice, error) {
 
 // obey takes in the answer to a poll that was sent at some time. The first notice of a lease or an epoch recalls "/".
 func (c *Cache) obey(ctx context.Context, notice *api.Notice, sent time.Time) {
-	for _, path := range notice.GetRecalls() {
-		c.recall(ctx, path)
+	for i, path := range notice.GetRecalls() {
+		if i == 0 && notice.GetKeep() > 0 {
+			c.startKeeping(int(notice.GetKeep()))
+		} else {
+			c.recall(ctx, path)
+		}
+	}
+	var k keeping
+	if c.keeping != nil {
+		k = *c.keeping
 	}
 	for _, path := range notice.GetPlaces() {
 		p := c.granted(path)
-		p.since = notice.GetVersion()
+		if !k.places[p] {
+			p.since = notice.GetVersion()
+		}
+		delete(k.places, p)
 		c.awaitRide(p)
 	}
 	for _, path := range notice.GetSubtrees() {
-		if p := c.granted(path); p.subtree == nil {
+		p := c.granted(path)
+		if p.subtree == nil {
 			p.subtree = &subtree{path: path, since: notice.GetVersion()}
 		}
+		delete(k.subtrees, p)
 	}
 	c.published, c.quiet = max(c.published, notice.GetPublished()), notice.GetQuiet()
 	c.seen = notice.GetSerial()
@@ -184,10 +204,12 @@ func (c *Cache) granted(path string) *place {
 
 // unobeyed is a recall of names that the kernel may still have.
 type unobeyed struct {
-	top     string
+	top     string // It is empty if no place is left to give up.
 	before  uint64 // This is the serial of the last notice before it.
 	expired <-chan struct{}
 }
+
+func (u unobeyed) covers(path string) bool { return u.top != "" && api.Within(path, u.top) }
 
 func (u unobeyed) over() bool {
 	select {
@@ -219,6 +241,11 @@ func (c *Cache) recall(ctx context.Context, top string) {
 		return
 	}
 	c.unobeyed = append(c.unobeyed, unobeyed{top, c.seen, expired})
+	c.signalAt(ctx, expired)
+}
+
+// signalAt has a poll sent once the kernel's names have expired.
+func (c *Cache) signalAt(ctx context.Context, expired <-chan struct{}) {
 	c.tasks.Go(func() {
 		select {
 		case <-expired:

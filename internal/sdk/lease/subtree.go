@@ -26,6 +26,7 @@ type subtree struct {
 	path  string
 	since uint64
 	ended bool
+	use   uint64 // This is Cache.uses as of its last answer.
 }
 
 // demand decides when to ask for a place as a subtree.
@@ -162,6 +163,7 @@ func (c *Cache) keptAnswer(n name) (Answer, bool) {
 	if m == nil || m.from.ended {
 		return Answer{}, false
 	}
+	m.from.use = c.uses
 	return Answer{Found: m.answer.Found, Version: m.answer.Version, Still: true}, true
 }
 
