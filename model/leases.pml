@@ -12,7 +12,8 @@
 //
 // A new committer lets the mount keep its place, if that asks for it again before it acknowledges the first recall.
 // With GAP, the tree may change before the takeover with no regard to the row, once every term has run out. A recovery
-// does that, and so does an epoch that cannot read the rows. With TWICE there are two takeovers.
+// does that, and so does an epoch that cannot read the rows. With TWICE there are two takeovers. To bound that
+// search there is then one lease, a replaced committer does nothing, and the mount makes no write.
 //
 // check: pass -DSOUND
 // check: pass -DSUBTREE
@@ -21,7 +22,7 @@
 // check: pass -DTWICE
 // check: fail -DGAP -DKEEP_OVER_GAP    a place is kept though an epoch has committed of which the mount has not heard
 // check: fail -DKEEP_ANY_LEASE         a place is kept under another lease than that of its grant
-// check: fail -DKEEP_ACKED             the first recall is acknowledged before the place has been granted again
+// check: fail -DTWICE -DKEEP_ACKED     the first recall is acknowledged before the place has been granted again
 // check: fail -DKEEP_REFUSED           a place is kept though it was not granted again
 // check: fail -DKERNEL -DREFUSED_ACK   the loss of such a place is acknowledged while the kernel keeps the name
 // check: fail -DSUBTREE -DEARLY_QUIET  a subtree is granted before its holder's quiet is published
@@ -70,8 +71,10 @@
 #endif
 #ifdef TWICE
 #define EPOCHS 3
+#define LEASES 1
 #else
 #define EPOCHS 2
+#define LEASES 2
 #endif
 
 #define MOVES 1
@@ -120,6 +123,7 @@ byte wLease, wSeen;
 #define MAY_KEEP (C.unknown && (KEEP_ANY_LEASE || lease == C.lease) && (KEEP_OVER_GAP || heardAuthor == C.follows))
 #define UNKNOWN (C.unknown && (!SUBTREE || C.applied < C.inherited))
 #define LISTED (!SUBTREE || C.applied < (EARLY_QUIET -> C.quiet : publishedQuiet))
+#define ACTIVE (EPOCHS == 2 || e == epoch)
 #define SENT(s) (s > 10 * e && s <= C.serial)
 
 inline give() {
@@ -133,6 +137,12 @@ inline forget() {
 	C.lease = 0; C.granted = 0; C.recall = false; C.recallSerial = 0; C.unknown = false; C.lapsed = false; C.timer = 0
 }
 
+inline erase(old) {
+	old.applied = 0; old.row = 0; old.quiet = 0; old.inherited = 0; old.lease = 0; old.serial = 0; old.granted = 0;
+	old.recallSerial = 0; old.timer = 0; old.follows = 0;
+	old.recall = false; old.unknown = false; old.lapsed = false; old.waiting = false; old.cleared = false
+}
+
 proctype committer(byte e) {
 	C.serial = 10 * e;
 end0:	if
@@ -140,6 +150,9 @@ end0:	if
 	:: d_step { e == epoch + 1 -> // the takeover
 #ifdef GAP
 		if :: expired == polls && published < MOVES -> published++; author = EPOCHS :: else fi;
+#endif
+#ifdef TWICE
+		erase(c[epoch]);
 #endif
 		epoch = e; C.follows = author; C.applied = published; C.row = publishedRow; C.quiet = publishedQuiet; C.inherited = publishedQuiet;
 #ifndef NO_INHERIT
@@ -153,7 +166,7 @@ end:	do
 	}
 	:: d_step { SUBTREE && polling && C.lease != 0 && !C.lapsed && C.quiet <= C.applied -> C.quiet = C.applied + 1 }
 
-	:: d_step { polling && C.lease == 0 && leases < 2 -> leases++; C.lease = leases; C.row = leases; C.timer = polls; give() }
+	:: d_step { ACTIVE && polling && C.lease == 0 && leases < LEASES -> leases++; C.lease = leases; C.row = leases; C.timer = polls; give() }
 
 	:: atomic { polling && !answered && C.lease != 0 && !C.lapsed &&
 		(EARLY_LEASE || publishedRow == C.lease) && (NO_CONFIRM || epoch == e) ->
@@ -196,7 +209,7 @@ end:	do
 	}
 	:: d_step { C.waiting && !C.recall && !C.cleared -> C.cleared = true }
 	:: C.cleared && (C.granted || UNKNOWN) -> assert(false)
-	:: d_step { C.applied < MOVES && !C.granted && !UNKNOWN -> C.applied++; C.waiting = false; C.cleared = false }
+	:: d_step { ACTIVE && C.applied < MOVES && !C.granted && !UNKNOWN -> C.applied++; C.waiting = false; C.cleared = false }
 
 	// The mount's own write arrives. It may return the place.
 	:: d_step { writing && epoch == e ->
@@ -270,7 +283,7 @@ end:	do
 	:: d_step { known = true; answer = published }
 #if !FROZEN
 	:: COVERED && answer != published -> assert(false)
-	:: d_step { !writing && place && (RETURN_KEPT || !kept) ->
+	:: d_step { EPOCHS == 2 && !writing && place && (RETURN_KEPT || !kept) ->
 		drop(); writing = true; wSeen = seen
 	}
 #else

@@ -206,6 +206,116 @@ var stories = map[string]func(*world){
 		w.failOver()
 		w.expectWait(0, promptly, op("mv /z /a"))
 	},
+	"a failover costs a mount no request, and few polls": func(w *world) {
+		m := w.reader("/a/b/none")
+		w.committer().Do("mkdir /x/busy")
+		m.warm("/x/busy")
+		stats, polls := m.stats.Load(), m.polls.Load()
+		for range 2 {
+			w.failOver()
+			for range 50 {
+				w.committer().Send(committest.Write("put /x/busy/file -replace"))
+				_, _ = m.walk("/x/busy")
+				_, _ = m.walk("/a/b/none")
+				time.Sleep(10 * time.Millisecond)
+			}
+		}
+		committest.Pass(longest)
+		_, _ = m.walk("/a/b/none")
+		if stats, polls = m.stats.Load()-stats, m.polls.Load()-polls; stats != 0 || polls > 12 {
+			w.Errorf("two cost %d requests and %d polls", stats, polls)
+		}
+		w.expectWait(0, promptly, op("put /a/b/none"), op("mv /x/busy /moved"))
+		m.expectFresh("/a/b/none", "/x/busy")
+	},
+	"a mount keeps no place for which a write waits at the new committer": func(w *world) {
+		for change, path := range map[string]string{"put /a/b/none": "/a/b/none", "mv /x /y": "/x/none"} {
+			m := w.reader(path)
+			m.warm("/a")
+			m.cut.Store(true)
+			w.failOver()
+			time.AfterFunc(time.Second, func() { m.cut.Store(false) })
+			w.expectWait(time.Second, time.Second+promptly, op(change))
+			m.expectFresh(path, "/x")
+		}
+	},
+	"a mount that has missed an epoch with commits keeps nothing": func(w *world) {
+		m := w.holder("/a")
+		m.cut.Store(true)
+		w.failOver()
+		w.expectWait(0, promptly, op("put /g"))
+		w.failOver()
+		m.cut.Store(false)
+		committest.Pass(promptly)
+		if answer, _ := m.walk("/a"); answer.Leased {
+			w.Errorf("it found %v", answer)
+		}
+	},
+	"a mount keeps nothing under a new lease, though a failover hides that it is new": func(w *world) {
+		m := w.holder("/a")
+		m.cut.Store(true)
+		w.expectWait(3*time.Second, longest, op("mv /a /z"))
+		w.committer().SendRequest(&commit.Request{Poll: &api.Poll{Client: m.client}}).Outcome() // It is lost.
+		w.failOver()
+		m.cut.Store(false)
+		committest.Pass(promptly)
+		m.expectFresh("/a")
+	},
+	"a mount keeps more places and subtrees than one poll has room for": func(w *world) {
+		var ops []*api.Op
+		var paths []string
+		for i := range api.MaxPlaces + 1 {
+			ops = append(ops, op(fmt.Sprintf("mkdir /x/%d", i)))
+			paths = append(paths, fmt.Sprint("/x/", i))
+		}
+		w.committer().DoOps(ops...)
+		committest.Pass(15 * time.Second)
+		w.committer().Do("put /x/file")
+		m := w.holder("/x")
+		for _, path := range paths[:api.MaxSubtrees+1] {
+			m.settle(path + "/none")
+			paths = append(paths, path+"/none")
+		}
+		walk := func() int64 {
+			before := m.stats.Load()
+			for _, path := range paths {
+				_, _ = m.walk(path)
+			}
+			return m.stats.Load() - before
+		}
+		w.committer().Do("put /x/file -replace")
+		for range 4 {
+			walk()
+		}
+		w.failOver()
+		committest.Pass(promptly)
+		if cost := walk(); cost != 0 {
+			w.Errorf("they took %d requests", cost)
+		}
+	},
+	"a new committer grants at once a subtree that was quiet before it": func(w *world) {
+		committest.Pass(time.Minute)
+		w.failOver()
+		if !w.mount(lease.Options{}).settle("/a/none") {
+			w.Error("it was not granted")
+		}
+	},
+	"a new committer waits for the names that a kernel keeps, and the mount keeps its places": func(w *world) {
+		expired := make(chan struct{})
+		m := w.mount(lease.Options{Lingering: func(top string) <-chan struct{} {
+			if w.leader.Load() == 1 && api.Within("/x", top) { // That place has been given up.
+				return expired
+			}
+			return nil
+		}})
+		m.warm("/a")
+		w.failOver()
+		time.AfterFunc(time.Second, func() { close(expired) })
+		w.expectWait(time.Second, time.Second+promptly, op("mv /x /y"))
+		if answer, _ := m.walk("/a"); !answer.Leased {
+			w.Errorf("it found %v", answer)
+		}
+	},
 	"a replaced committer renews nothing": func(w *world) {
 		m := w.holder("/a")
 		m.server.Store(w.nodes[0])

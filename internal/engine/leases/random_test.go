@@ -106,6 +106,13 @@ func (w *world) play(seed uint64) (sightings *sync.Map) {
 		repeat(time.Second, func(d dice) { w.send(committest.WriteOf([]*api.Op{d.op(), d.op()}[d.IntN(2):]...)) })
 	}
 	repeat(20*time.Second, func(dice) { w.failOver() })
+	if seed%2 == 0 { // Some then come while mounts ask for their places again.
+		repeat(5*time.Second, func(d dice) {
+			w.failOver()
+			time.Sleep(d.upTo(time.Second >> d.IntN(8)))
+			w.failOver()
+		})
+	}
 	actors.Wait()
 	return sightings
 }

@@ -166,6 +166,19 @@ func (m *mount) walk(path string) (answer lease.Answer, err error) {
 	return answer, err
 }
 
+// expectFresh checks that the mount finds at each path what a server does.
+func (m *mount) expectFresh(paths ...string) {
+	m.world.Helper()
+	node := m.world.committer()
+	for _, path := range paths {
+		_, err := node.Reader().Identify(node.Latest().Root, path)
+		answer, _ := m.walk(path)
+		if (answer.Found.GetError() == nil) != (err == nil) {
+			m.world.Errorf("at %s the mount found %v, and a server %v", path, answer, err)
+		}
+	}
+}
+
 func (m *mount) change(op string, displaced ...*api.Ref) error {
 	return m.Change(m.world.Context(), func(ctx context.Context) error {
 		write := committest.WriteOf(optest.Parse(op))

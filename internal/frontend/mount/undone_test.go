@@ -9,59 +9,21 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/coppicefs/coppice/api"
-	"github.com/coppicefs/coppice/internal/lab/fakestore/fakestoretest"
-	"github.com/coppicefs/coppice/internal/maintenance/recovery"
+	"github.com/coppicefs/coppice/internal/maintenance/recovery/recoverytest"
 	"github.com/coppicefs/coppice/internal/sdk/write"
-	"github.com/coppicefs/coppice/internal/server"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
 // undo has a recovery undo what change does. The mounts go on running.
 func (r *rig) undo(change func()) {
 	r.Helper()
-	c, ctx := r.cluster, r.Context()
-	store := fakestoretest.Open(r, c.Store.Config)
-	stop := func() (keys map[string]bool) {
-		for i := range c.Addresses {
-			c.Kill(i)
-		}
-		keys = map[string]bool{}
-		for object, err := range store.List(ctx, "", "") {
-			r.ok(err)
-			keys[object.Key] = true
-		}
-		return keys
-	}
 	r.settle()
-	before := stop()
-	for i := range c.Addresses {
-		c.Restart(i)
-	}
-	change()
-	for key := range stop() {
-		if !before[key] {
-			r.ok(store.Delete(ctx, key))
-		}
-	}
-	plan, err := recovery.Survey(ctx, recovery.Config{Store: store, Settle: time.Millisecond, AcceptLoss: true})
-	r.ok(err)
-	root, err := plan.Root(ctx, store)
-	r.ok(err)
-	root.Store = server.LocationOf(c.Store.Config)
-	for i := range c.Addresses {
-		c.Wipe(i)
-		c.Restart(i)
-	}
-	r.ok(server.InitAt(ctx, server.Dialer(), c.Addresses, root))
-	for i := range c.Addresses {
-		c.Await(i, (*api.ServerStatus).GetReady)
-	}
-	r.other = c.Client()
+	recoverytest.Undo(r, r.cluster, change)
+	r.other = r.cluster.Client()
 }
 
 func TestNothingOnAMountGoesOnFromBytesThatARecoveryHasUndone(t *testing.T) {

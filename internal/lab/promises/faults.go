@@ -44,6 +44,7 @@ var further = []scenario{
 	{"no-timeout", options{noTimeouts: true, trash: 150 * time.Second}, func(r *run) { outage(r); mixed(r, 8, 1) }},
 	{"waits", options{sdkOnly: true, onlyLoads: "^$"}, waits},
 	{"leased", options{crowd: 4, onlyLoads: "^quiet$"}, func(r *run) { leased(r); leased(r); servers(r) }},
+	{"kept", options{idle: true, store: "calm", history: time.Hour}, kept},
 	{"tasks", options{crowd: 4, onlyLoads: "^tasks$"}, func(r *run) { servers(r); mixed(r, 6, 1) }},
 	{"lost-disks", options{idle: true, ack: "replicated", history: time.Hour}, lostDisks},
 	{"scratch", options{trash: time.Hour, onlyLoads: "^$"}, scratch},

@@ -4,6 +4,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -100,7 +101,7 @@ func (m *mount) source() string { return fmt.Sprint("coppice", m.life.Load()) }
 
 // launchAs starts a process for the mount, and does not wait for it.
 func (m *mount) launchAs(p *proc, more ...string) {
-	argv := []string{binary, "mount", "--source", m.source(), "--spool", m.dir + ".spool", "--disk-cache", "32MiB", m.dir}
+	argv := []string{cmp.Or(os.Getenv("MOUNT_BINARY"), binary), "mount", "--source", m.source(), "--spool", m.dir + ".spool", "--disk-cache", "32MiB", m.dir}
 	if m.timeout != noTimeout {
 		argv = append(argv, "--timeout", m.timeout.String())
 	}

@@ -7,7 +7,8 @@
 //
 // Programs hold files through several descriptors, child processes and mappings, lock them, and move them and each
 // other's working directories. Meanwhile mounts are paused, one is stopped between its look at its lease and its reply,
-// one is killed, and so is the committer. With every third seed the kernels keep names.
+// one is killed, and so is the committer. With every third seed the kernels keep names, and with every fifth
+// they check permissions.
 //
 // A mount differs from a local directory in documented ways, chiefly that contents are only close-to-open. The file
 // model_test.go tracks just enough to leave out the calls whose result may differ.

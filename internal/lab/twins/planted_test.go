@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/coppicefs/coppice/internal/base/planted"
+	"github.com/coppicefs/coppice/internal/lab/fakestore"
 )
 
 // traps has, for each bug, steps of the random test that are sure to meet it.
@@ -25,13 +26,31 @@ var traps = map[planted.Bug]func(*world){
 
 	planted.SkipKernelWait: func(w *world) { w.moveBusyDirectory(w.sites[0], w.sites[1]) },
 	planted.LateTimeouts:   (*world).stallFirst,
+
+	planted.KeepOverGaps: (*world).undoWhatIsHeld,
+	planted.KeepRefused: func(w *world) {
+		for range 5 { // On a slow machine the mount may be back before a change has arrived.
+			w.changeDuringFailovers()
+		}
+	},
 }
 
 func seedFor(bug planted.Bug) uint64 {
 	if bug == planted.SkipKernelWait || bug == planted.LateTimeouts {
 		return kernelNamesSeed
 	}
+	if bug == planted.KeepRefused {
+		return allowOtherSeed
+	}
 	return 0
+}
+
+// storeFor spares a recovery the wait for listings that lag.
+func storeFor(bug planted.Bug) fakestore.Faults {
+	if bug == planted.KeepOverGaps {
+		return fakestore.Calm()
+	}
+	return fakestore.Hostile()
 }
 
 func (w *world) stallFirst() {
@@ -59,7 +78,7 @@ func TestEachPlantedBugIsCaught(t *testing.T) {
 		t.Run(string(bug), func(t *testing.T) {
 			t.Parallel()
 			if planted.On(bug) {
-				play(t, seedFor(bug), trap)
+				playOn(t, storeFor(bug), seedFor(bug), trap)
 				return
 			}
 			run := exec.CommandContext(t.Context(), os.Args[0], "-test.run", fmt.Sprintf("^%s$", t.Name()))

@@ -39,7 +39,7 @@ func TestMain(m *testing.M) {
 	case "program":
 		err = runProgram(os.Args[1])
 	case "mount":
-		err = runMount(os.Args[1], os.Args[2], os.Args[3] == "true", os.Args[4:])
+		err = runMount(os.Args[1], os.Args[2], os.Args[3] == "true", os.Args[4] == "true", os.Args[5:])
 	default:
 		m.Run()
 	}
@@ -53,7 +53,9 @@ func TestMain(m *testing.M) {
 //	watch   Say "leased" at the next answer from memory. With kernel names, that must be one which is to be kept.
 //	stall   The same, and then stop, before the reply and with the network held up.
 //	mend    Let the network go on.
-func runMount(dir, spool string, kernelNames bool, servers []string) error {
+//	cut     Hold the network up.
+//	heal    Let it go on, and give no answer.
+func runMount(dir, spool string, kernelNames, allowOther bool, servers []string) error {
 	var network sync.RWMutex
 	var order atomic.Value
 	order.Store("")
@@ -82,16 +84,23 @@ func runMount(dir, spool string, kernelNames bool, servers []string) error {
 		return err
 	}
 	config := mount.Config{Client: c, Spool: spool, Logger: slog.Default(), BeforeLeasedAnswer: atAnswer}
-	config.KernelNames = kernelNames
+	config.KernelNames, config.AllowOther = kernelNames, allowOther
 	if _, err := mount.Start(context.Background(), dir, config); err != nil {
 		return err
 	}
 	fmt.Println("ok")
-	for lines := bufio.NewScanner(os.Stdin); lines.Scan(); fmt.Println("ok") {
-		if lines.Text() == "mend" {
+	for lines := bufio.NewScanner(os.Stdin); lines.Scan(); {
+		switch lines.Text() {
+		case "cut":
+			network.Lock()
+		case "mend":
 			network.Unlock()
+		case "heal":
+			network.Unlock()
+			continue
 		}
 		order.Store(lines.Text())
+		fmt.Println("ok")
 	}
 	return nil
 }

@@ -22,7 +22,7 @@ import (
 
 // world is one run.
 type world struct {
-	kernelNames bool
+	kernelNames, allowOther bool
 
 	model
 	*rand.Rand
@@ -57,8 +57,15 @@ type site struct {
 // kernelNamesSeed is the first seed whose mounts let the kernel keep names. Every third does.
 const kernelNamesSeed = 2
 
+// allowOtherSeed is the first whose mounts let all users in, and have the kernel check permissions. Every fifth does.
+const allowOtherSeed = 4
+
 // play runs a script in a new world. The first difference ends it.
 func play(t *testing.T, seed uint64, script func(*world)) {
+	playOn(t, fakestore.Hostile(), seed, script)
+}
+
+func playOn(t *testing.T, store fakestore.Faults, seed uint64, script func(*world)) {
 	if os.Geteuid() != 0 || unix.Access("/dev/fuse", unix.W_OK) != nil {
 		t.Skip("this needs root and FUSE")
 	}
@@ -66,13 +73,13 @@ func play(t *testing.T, seed uint64, script func(*world)) {
 	w := &world{
 		model: model{entries: map[uint64]*entry{}}, Rand: rand.New(rand.NewPCG(seed, 0)),
 		t: t, local: filepath.Join(dir, "local"), began: time.Now(), timeToErr: 300 * time.Millisecond,
-		kernelNames: seed%3 == kernelNamesSeed,
+		kernelNames: seed%3 == kernelNamesSeed, allowOther: seed%5 == allowOtherSeed,
 	}
 	patient := func(_ int, cfg *server.NodeConfig) {
 		cfg.Commit.AskTimeout = stuck
 		cfg.Commit.Quiet = 20 * time.Millisecond // Subtrees are then granted between one step and the next.
 	}
-	w.cluster = servertest.StartOn(t, fakestore.Hostile(), 3, servertest.RealTick, patient)
+	w.cluster = servertest.StartOn(t, store, 3, servertest.RealTick, patient)
 	defer w.tearDown()
 	w.setUp(dir)
 	script(w)
@@ -100,7 +107,7 @@ func (w *world) boot(s *site) {
 	var err error
 	s.looks, s.movedByOthers, s.renamedByOthers = map[lookKey]look{}, map[*entry]int{}, map[*entry]int{}
 	s.boots++
-	args := append([]string{s.dir, s.spool, fmt.Sprint(w.kernelNames)}, w.cluster.Addresses...)
+	args := append([]string{s.dir, s.spool, fmt.Sprint(w.kernelNames), fmt.Sprint(w.allowOther)}, w.cluster.Addresses...)
 	s.mount, err = start("mount", w.errors, args...)
 	w.check(err)
 	w.hear(s.mount)
