@@ -27,14 +27,15 @@ A run cannot be listed in the files that it tests, so the latest is always missi
 | 2 | most mends since 2802e2b1 | disk saturated by other work, load over 600 | Stopped by hand after 16 minutes. `planted` failed, since torture's race of a delete against a move did not allow for the new guard's `EBUSY`. `promises` failed, since its store took no write for minutes. |
 | 3 | with the reviewers' mends | no other work at first, but a half slower than in run 1 | Stopped by hand once `race` had failed, in the test without a quorum and in a completion. Both causes are above. |
 | 4 | 04cbf387 | no other work, but its host took 38 to 48% of the processors when sampled | Stopped by hand after 25 minutes. `race` had failed in the three tests below, and had not ended. Fourteen suites had passed, `tests` among them. |
+| 5 | 2802e2b1 again | no other work | Failed in 1,236 s. A schedule at idle priority passed its own deadline, which is mended above, and seed 2778 did not end its last collection. |
 
-**Open failures of run 4.** The causes are inferred from the output.
+**The failures of run 4.** The causes are inferred from the output.
 
-| test | what it printed | likely cause |
-|---|---|---|
-| `TestScripts/expire`, line 21 | `expire set --after 1d /` exited with 8: "outcome unknown: outcome unknown: /: invalid request". | The product. A refusal that follows an unanswered attempt is reported as unknown, though no attempt at this request can succeed. |
-| `TestScripts/exit_codes`, line 30 | `get -r --timeout 1s` said "no server has answered". | The test. Its second ran out in the dialling. |
-| `TestAForgottenFinishThatFollowedAMoveFinishesForNoOther` | The put in `forgetOutcomes` got "outcomes from before version 31 are forgotten". | The test. Its server remembers outcomes for one second, which a stall used up. |
+| test | what it printed | cause | mend |
+|---|---|---|---|
+| `TestScripts/expire` | `expire set --after 1d /` exited with 8: "outcome unknown: outcome unknown: /: invalid request". | A refusal that follows an unanswered attempt is reported as unknown, though no attempt at this request can succeed. | The client refuses such a rule itself, by the server's own check. `exit_codes` tries it on a server that has no rules. |
+| `TestScripts/exit_codes` | `get -r --timeout 1s` said "no server has answered". | Its second ran out in the dialling. | It has the 5 s of its neighbours. |
+| `TestAForgottenFinishThatFollowedAMoveFinishesForNoOther` | A put got "outcomes from before version 31 are forgotten". | Its server remembered outcomes for one second, which a stall used up. | The test says when outcomes are forgotten. Moving the server's clock did not work, since that goes by a vote. |
 
 **A wrong guess.** We thought that a whole run could share the machine with other tests if each kept to its own cores. They share the disk, and such a run tells almost nothing.
 

@@ -60,7 +60,7 @@ func change[S, Req, Resp any](
 
 // doubtful is for a change whose call cannot tell whether an attempt that got no answer arrived.
 func doubtful[T any](response T, err error) (T, error) {
-	if api.CodeOf(err).Transient() {
+	if code := api.CodeOf(err); code.Transient() && code != client.ErrUnknown {
 		err = api.Errorf(client.ErrUnknown, "", "%v", err)
 	}
 	return response, err

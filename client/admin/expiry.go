@@ -28,6 +28,9 @@ func (c Client) ClearExpiry(ctx context.Context, path string) error {
 }
 
 func (c Client) setRule(ctx context.Context, rule *api.ExpiryRule) error {
+	if err := rule.Check(); err != nil {
+		return err
+	}
 	_, err := change(ctx, c.conn, api.NewExpiryClient, api.ExpiryClient.SetRule, rule)
 	return err
 }

@@ -28,7 +28,8 @@ func wantUnfinished(t *testing.T, c *client.Client, path string, want bool) {
 // Then the save is sent again, by its handle or by a resave under any token, and at last the lost write arrives.
 func TestASaveInDoubtIsMadeOnceAndFinishesForItsWriterOnly(t *testing.T) {
 	t.Parallel()
-	cluster, ctx := servertest.Start(t, 1, servertest.WithKeys(t), shortMemory), t.Context()
+	var outcomes memory
+	cluster, ctx := servertest.Start(t, 1, servertest.WithKeys(t), outcomes.use), t.Context()
 	root := cluster.Client()
 	blind, err := admin.Of(root).CreateToken(ctx, "blind", admin.TokenOptions{Grants: []*admin.Grant{{Path: "/", Write: true}}})
 	ok(t, err)
@@ -91,7 +92,7 @@ func TestASaveInDoubtIsMadeOnceAndFinishesForItsWriterOnly(t *testing.T) {
 			}
 		}
 	}
-	forgetOutcomes(t, cluster)
+	outcomes.forget(t, cluster)
 	for _, ending := range endings {
 		ending()
 	}
@@ -100,7 +101,8 @@ func TestASaveInDoubtIsMadeOnceAndFinishesForItsWriterOnly(t *testing.T) {
 // The save that was to make a file is in doubt, and is sent again once its outcome is forgotten.
 func TestAFirstSaveInDoubtCanBeMadeLongAfterTheOutage(t *testing.T) {
 	t.Parallel()
-	cluster, ctx := servertest.Start(t, 1, servertest.WithKeys(t), shortMemory), t.Context()
+	var outcomes memory
+	cluster, ctx := servertest.Start(t, 1, servertest.WithKeys(t), outcomes.use), t.Context()
 	root, data := cluster.Client(), random(chunkSize+1000)
 	var endings []func()
 	for bits := range 1 << 3 {
@@ -134,7 +136,7 @@ func TestAFirstSaveInDoubtCanBeMadeLongAfterTheOutage(t *testing.T) {
 			}
 		})
 	}
-	forgetOutcomes(t, cluster)
+	outcomes.forget(t, cluster)
 	for _, ending := range endings {
 		ending()
 	}
@@ -142,7 +144,8 @@ func TestAFirstSaveInDoubtCanBeMadeLongAfterTheOutage(t *testing.T) {
 
 // The save that made a log is in doubt, and the log is rotated. Its writer knows no id by which to find it.
 func TestAFirstSaveInDoubtMakesNoSecondFileAfterAMove(t *testing.T) {
-	cluster, ctx := servertest.Start(t, 1, servertest.WithKeys(t), shortMemory), t.Context()
+	var outcomes memory
+	cluster, ctx := servertest.Start(t, 1, servertest.WithKeys(t), outcomes.use), t.Context()
 	root := cluster.Client()
 	for _, dir := range []string{"/kept", "/forgotten"} {
 		must(t)(root.Mkdir(ctx, dir, client.MkdirOptions{}))
@@ -155,7 +158,7 @@ func TestAFirstSaveInDoubtMakesNoSecondFileAfterAMove(t *testing.T) {
 			kept, err := w.Keep(t.TempDir(), client.Metadata{})
 			ok(t, errors.Join(err, w.Close(), second(root.Resave(ctx, kept, ""))))
 		} else {
-			forgetOutcomes(t, cluster)
+			outcomes.forget(t, cluster)
 			ok(t, second(w.Sync()))
 		}
 		if got := filesIn(t, root, dir); got != "log.1=line" {

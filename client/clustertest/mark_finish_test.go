@@ -57,7 +57,8 @@ func TestAMarkInDoubtHoldsUpNobodyWhoseTokenIsDenied(t *testing.T) {
 // The client cannot ask until the outcome has been forgotten. Only a file that has not changed can tell it then.
 func TestAFinishWhoseOutcomeIsForgottenFinishesForNoOther(t *testing.T) {
 	t.Parallel()
-	cluster, ctx := servertest.Start(t, 1, servertest.WithKeys(t), shortMemory), t.Context()
+	var outcomes memory
+	cluster, ctx := servertest.Start(t, 1, servertest.WithKeys(t), outcomes.use), t.Context()
 	var checks []func()
 	for name, story := range map[string]struct{ loseWrite, dead bool }{
 		"/answer": {}, "/write": {loseWrite: true}, "/answer, dead": {dead: true}, "/write, dead": {loseWrite: true, dead: true},
@@ -80,7 +81,7 @@ func TestAFinishWhoseOutcomeIsForgottenFinishesForNoOther(t *testing.T) {
 			wantUnfinished(t, c, path, story.dead)
 		})
 	}
-	forgetOutcomes(t, cluster)
+	outcomes.forget(t, cluster)
 	for _, check := range checks {
 		check()
 	}
@@ -89,7 +90,8 @@ func TestAFinishWhoseOutcomeIsForgottenFinishesForNoOther(t *testing.T) {
 // Another appends during the outage. The history shows whether anything else has happened to the file.
 func TestAFinishWhoseOutcomeIsForgottenIsRepeatedOnlyIfNoCountHasChanged(t *testing.T) {
 	t.Parallel()
-	cluster, ctx := servertest.Start(t, 1, servertest.WithKeys(t), shortMemory), t.Context()
+	var outcomes memory
+	cluster, ctx := servertest.Start(t, 1, servertest.WithKeys(t), outcomes.use), t.Context()
 	var checks []func()
 	for story := range 4 {
 		loseWrite, dead := story&1 != 0, story&2 != 0
@@ -113,14 +115,15 @@ func TestAFinishWhoseOutcomeIsForgottenIsRepeatedOnlyIfNoCountHasChanged(t *test
 			wantUnfinished(t, c, path, dead)
 		})
 	}
-	forgetOutcomes(t, cluster)
+	outcomes.forget(t, cluster)
 	for _, check := range checks {
 		check()
 	}
 }
 
 func TestAFinishThatWasLostAndForgottenFinishesAFileThatHasChanged(t *testing.T) {
-	cluster, ctx := servertest.Start(t, 1, servertest.WithKeys(t), shortMemory), t.Context()
+	var outcomes memory
+	cluster, ctx := servertest.Start(t, 1, servertest.WithKeys(t), outcomes.use), t.Context()
 	var s saboteur
 	c := dialWith(t, cluster, s.use)
 	path := strings.Repeat("/d", api.MaxClaimDepth) + "/log"
@@ -131,7 +134,7 @@ func TestAFinishThatWasLostAndForgottenFinishesAFileThatHasChanged(t *testing.T)
 	s.answerLater(client.ErrDenied)
 	wantCode(t, second(c.Begin().Finish(m, path, false).Commit(ctx)), client.ErrUnknown)
 	must(t)(cluster.Client().Begin().Update(path, client.Metadata{Mode: new(uint32(0o600))}).Commit(ctx))
-	forgetOutcomes(t, cluster)
+	outcomes.forget(t, cluster)
 	s.answerLater(api.Code_OK)
 	must(t)(c.Begin().Finish(m, path, false).Commit(ctx))
 	wantUnfinished(t, c, path, false)
@@ -140,7 +143,8 @@ func TestAFinishThatWasLostAndForgottenFinishesAFileThatHasChanged(t *testing.T)
 // The finish names only its claim, so it is applied where the file has gone, and the history of the old path does not show it.
 func TestAForgottenFinishThatFollowedAMoveFinishesForNoOther(t *testing.T) {
 	t.Parallel()
-	cluster, ctx := servertest.Start(t, 1, servertest.WithKeys(t), shortMemory), t.Context()
+	var outcomes memory
+	cluster, ctx := servertest.Start(t, 1, servertest.WithKeys(t), outcomes.use), t.Context()
 	var s saboteur
 	root := cluster.Client()
 	worker, err := admin.Of(root).CreateToken(ctx, "worker", admin.TokenOptions{Grants: []*admin.Grant{{Path: "/", Read: true, Write: true}}})
@@ -159,7 +163,7 @@ func TestAForgottenFinishThatFollowedAMoveFinishesForNoOther(t *testing.T) {
 	s.answerLater(client.ErrDenied)
 	wantCode(t, second(c.Begin().Finish(m, "/log", false).Commit(ctx)), client.ErrUnknown)
 	must(t)(admin.Of(root).DropLeases(ctx, &admin.LeaseFilter{Token: "worker"}))
-	forgetOutcomes(t, cluster)
+	outcomes.forget(t, cluster)
 
 	s.answerLater(api.Code_OK)
 	must(t)(c.Begin().Finish(m, "/moved", false).Commit(ctx))
@@ -169,7 +173,8 @@ func TestAForgottenFinishThatFollowedAMoveFinishesForNoOther(t *testing.T) {
 // As before, but another file has taken the name, as when a log is rotated. That this one has not changed says nothing of the finish.
 func TestAForgottenFinishIsNotJudgedByAFileThatHasTakenItsName(t *testing.T) {
 	t.Parallel()
-	cluster, ctx := servertest.Start(t, 1, servertest.WithKeys(t), shortMemory), t.Context()
+	var outcomes memory
+	cluster, ctx := servertest.Start(t, 1, servertest.WithKeys(t), outcomes.use), t.Context()
 	var s saboteur
 	root := cluster.Client()
 	worker, err := admin.Of(root).CreateToken(ctx, "worker", admin.TokenOptions{Grants: []*admin.Grant{{Path: "/", Read: true, Write: true}}})
@@ -189,7 +194,7 @@ func TestAForgottenFinishIsNotJudgedByAFileThatHasTakenItsName(t *testing.T) {
 	s.arm(false)
 	s.answerLater(client.ErrDenied)
 	wantCode(t, second(c.Begin().Finish(m, "/log", false).Commit(ctx)), client.ErrUnknown)
-	forgetOutcomes(t, cluster)
+	outcomes.forget(t, cluster)
 	must(t)(admin.Of(root).DropLeases(ctx, &admin.LeaseFilter{Token: "worker"}))
 
 	s.answerLater(api.Code_OK)
@@ -200,7 +205,8 @@ func TestAForgottenFinishIsNotJudgedByAFileThatHasTakenItsName(t *testing.T) {
 // The file came to its path in the very version that marked it, as a new file usually does.
 func TestAFinishThatWasLostAndForgottenFinishesAFileThatWasMadeWithItsMark(t *testing.T) {
 	t.Parallel()
-	cluster, ctx := servertest.Start(t, 1, servertest.WithKeys(t), shortMemory), t.Context()
+	var outcomes memory
+	cluster, ctx := servertest.Start(t, 1, servertest.WithKeys(t), outcomes.use), t.Context()
 	var s saboteur
 	c := dialWith(t, cluster, s.use)
 	m := c.NewMark()
@@ -208,7 +214,7 @@ func TestAFinishThatWasLostAndForgottenFinishesAFileThatWasMadeWithItsMark(t *te
 	s.arm(true)
 	s.answerLater(client.ErrDenied)
 	wantCode(t, second(c.Begin().Finish(m, "/log", false).Commit(ctx)), client.ErrUnknown)
-	forgetOutcomes(t, cluster)
+	outcomes.forget(t, cluster)
 
 	s.answerLater(api.Code_OK)
 	must(t)(c.Begin().Finish(m, "/log", false).Commit(ctx))
@@ -216,7 +222,8 @@ func TestAFinishThatWasLostAndForgottenFinishesAFileThatWasMadeWithItsMark(t *te
 }
 
 func TestAFinishThatWasLostFinishesAFileWhoseHistoryHasGoneToo(t *testing.T) {
-	cluster := servertest.Start(t, 1, servertest.WithKeys(t), servertest.RealTick, shortMemory, func(_ int, cfg *server.NodeConfig) {
+	var outcomes memory
+	cluster := servertest.Start(t, 1, servertest.WithKeys(t), servertest.RealTick, outcomes.use, func(_ int, cfg *server.NodeConfig) {
 		cfg.History = 200 * time.Millisecond
 	})
 	var s saboteur
@@ -230,7 +237,7 @@ func TestAFinishThatWasLostFinishesAFileWhoseHistoryHasGoneToo(t *testing.T) {
 	wantCode(t, second(c.Begin().Finish(m, path, false).Commit(ctx)), client.ErrUnknown)
 	changed := must(t)(root.Begin().Update(path, client.Metadata{Mode: new(uint32(0o600))}).Commit(ctx))
 	for !errors.Is(second(root.At(changed).Stat(ctx, "/")), client.ErrExpired) {
-		forgetOutcomes(t, cluster)
+		outcomes.forget(t, cluster)
 	}
 	s.answerLater(api.Code_OK)
 	must(t)(c.Begin().Finish(m, path, false).Commit(ctx))
@@ -240,7 +247,8 @@ func TestAFinishThatWasLostFinishesAFileWhoseHistoryHasGoneToo(t *testing.T) {
 // The log has a dead writer and is rotated. The live one guards the new file, and its finish is applied unbeknown to it.
 func TestAForgottenFinishIsNotJudgedByAnotherFileThatItGuards(t *testing.T) {
 	t.Parallel()
-	cluster, ctx := servertest.Start(t, 1, servertest.WithKeys(t), shortMemory), t.Context()
+	var outcomes memory
+	cluster, ctx := servertest.Start(t, 1, servertest.WithKeys(t), outcomes.use), t.Context()
 	var s saboteur
 	root := cluster.Client()
 	worker, err := admin.Of(root).CreateToken(ctx, "worker", admin.TokenOptions{Grants: []*admin.Grant{{Path: "/", Read: true, Write: true}}})
@@ -259,7 +267,7 @@ func TestAForgottenFinishIsNotJudgedByAnotherFileThatItGuards(t *testing.T) {
 	s.arm(false)
 	s.answerLater(client.ErrDenied)
 	wantCode(t, second(c.Begin().IfSame("/log", seen).Finish(m, "/log", false).Commit(ctx)), client.ErrUnknown)
-	forgetOutcomes(t, cluster)
+	outcomes.forget(t, cluster)
 	must(t)(admin.Of(root).DropLeases(ctx, &admin.LeaseFilter{Token: "worker"}))
 
 	s.answerLater(api.Code_OK)

@@ -36,7 +36,8 @@ func TestAResaveThatWasRefusedToOneTokenCanBeMadeByTheRightOne(t *testing.T) {
 // Somebody is told that the directory has gone, and takes longer to bring it back than outcomes are remembered.
 func TestAResaveThatWasRefusedCanBeMadeMuchLater(t *testing.T) {
 	t.Parallel()
-	cluster := servertest.Start(t, 1, servertest.WithKeys(t), shortMemory)
+	var outcomes memory
+	cluster := servertest.Start(t, 1, servertest.WithKeys(t), outcomes.use)
 	c, ctx := cluster.Client(), t.Context()
 	w := openWriter(t, c, "/run/log")
 	ok(t, second(w.Append([]byte("results"))))
@@ -45,7 +46,7 @@ func TestAResaveThatWasRefusedCanBeMadeMuchLater(t *testing.T) {
 	ok(t, errors.Join(err, w.Close()))
 	wantCode(t, second(c.Resave(ctx, kept, "")), client.ErrNotFound)
 
-	forgetOutcomes(t, cluster)
+	outcomes.forget(t, cluster)
 	must(t)(c.Mkdir(ctx, "/run", client.MkdirOptions{}))
 	if _, err := c.Resave(ctx, kept, ""); err != nil {
 		t.Fatal("every earlier save was refused, and yet:", err)

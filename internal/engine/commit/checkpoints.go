@@ -86,7 +86,11 @@ func (seq *sequencer) tendCheckpoints(ctx context.Context) <-chan time.Time {
 			stored: cp.stored, reloaded: cp.reloaded, busy: true, writing: cp.first, ration: cp.ration.after(cp.changes),
 		}
 		seq.remembering.Wait()
-		replies := seq.replyCache.Snapshot(head.TimeMs, seq.recentOutage(head))
+		nowMs := head.TimeMs
+		if seq.cfg.ExtraAge != nil {
+			nowMs += seq.cfg.ExtraAge().Milliseconds()
+		}
+		replies := seq.replyCache.Snapshot(nowMs, seq.recentOutage(head))
 		seq.background(ctx, func() error { return seq.checkpoint(ctx, head, replies) })
 	}
 	return nil

@@ -54,6 +54,8 @@ type Options struct {
 	MaxQueue        int           // bytes of requests waiting for a commit
 	// Memory is how long a silent client's outcomes are remembered.
 	Memory time.Duration
+	// ExtraAge, if set, is added to the age of every outcome. With it a test decides when they are forgotten.
+	ExtraAge func() time.Duration
 	// MaxReplyBytes bounds the memory that the remembered outcomes take. One token may have a quarter of it.
 	MaxReplyBytes int
 	// MaxTailCommits and MaxTailBytes bound the commits since the last checkpoint, and the memory that they take.

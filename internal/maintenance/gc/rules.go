@@ -39,14 +39,13 @@ const (
 	passesPerLifetime = 32
 	maxRules          = 4096
 	maxCleared        = 1 << 16
-	maxRuleLifetime   = 100 * 365 * 24 * time.Hour
 	rulesGrace        = 3 * grace // A pass may have millions of files to remove.
 	parallelRemovals  = 256
 )
 
 // clearedMs is the time of a row that stands for a rule which has been cleared. Its one note says when. The rule above
 // leaves that path alone until its own cutoff has reached the note, and then removes the row.
-const clearedMs = int64(maxRuleLifetime/time.Millisecond) + 1
+const clearedMs = int64(api.MaxRuleLifetime/time.Millisecond) + 1
 
 type rule = catalog.Item[*catalog.ExpiryRule]
 
@@ -111,12 +110,8 @@ func (g *Collector) rulesAsOfNow(ctx context.Context) (*rulebook, error) {
 
 // SetRule gives a directory a rule, or with no time takes that away. Ages count from when a path got its present time.
 func (g *Collector) SetRule(ctx context.Context, wanted *api.ExpiryRule) error {
-	path, afterMs := wanted.GetPath(), wanted.GetAfterMs()
-	switch {
-	case path == "/":
-		return api.Errorf(api.Code_INVALID, path, "a rule is for a directory, and not for the whole tree")
-	case afterMs != 0 && afterMs < 1000 || afterMs > maxRuleLifetime.Milliseconds():
-		return api.Errorf(api.Code_INVALID, path, "a rule's time is from a second to 100 years")
+	if err := wanted.Check(); err != nil {
+		return err
 	}
 	for {
 		b, err := g.rulesAsOfNow(ctx)
