@@ -65,19 +65,20 @@ func (w *world) changeDuringFailovers() {
 
 // undoWhatIsHeld has a recovery take back a directory that a mount holds, under a lease that the tree still lists.
 func (w *world) undoWhatIsHeld() {
-	s := w.sites[0]
-	w.do(s, call{Op: "mkdir", Path: "/stays"})
-	w.reachLeased(s, "watch", "/stays")
-	w.resultOf(s.program)
-	recoverytest.Undo(w.t, w.cluster, func() {
-		w.do(s, call{Op: "mkdir", Path: "/undone"})
-		w.repeat(s, 20, "/undone")
-	})
+	s, stays := w.sites[0], fmt.Sprint("/stays", len(w.story))
+	hold := func(dir string) {
+		w.do(s, call{Op: "mkdir", Path: dir})
+		w.reachLeased(s, "watch", dir)
+		w.resultOf(s.program)
+		w.repeat(s, 10, dir)
+	}
+	hold(stays)
+	recoverytest.Undo(w.t, w.cluster, func() { hold("/undone") })
 	w.note("a recovery has undone /undone")
 	w.check(unix.Rmdir(w.local + "/undone"))
 	w.survey(nil)
-	// A recovery outlasts any term, but this one has not waited. The mount hears from the new servers for this move.
-	w.do(w.sites[1], call{Op: "rename", Path: "/stays", To: "/moved"})
+	// A real recovery outlasts any term. Here this move waits until the mount has heard from the new servers.
+	w.do(w.sites[1], call{Op: "rename", Path: stays, To: stays + "-moved"})
 	w.do(s, call{Op: "reach", Path: "/undone"})
 }
 

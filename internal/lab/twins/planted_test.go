@@ -27,12 +27,17 @@ var traps = map[planted.Bug]func(*world){
 	planted.SkipKernelWait: func(w *world) { w.moveBusyDirectory(w.sites[0], w.sites[1]) },
 	planted.LateTimeouts:   (*world).stallFirst,
 
-	planted.KeepOverGaps: (*world).undoWhatIsHeld,
-	planted.KeepRefused: func(w *world) {
-		for range 5 { // On a slow machine the mount may be back before a change has arrived.
-			w.changeDuringFailovers()
+	planted.KeepOverGaps: severalTimes((*world).undoWhatIsHeld),
+	planted.KeepRefused:  severalTimes((*world).changeDuringFailovers),
+}
+
+// severalTimes is for a trap in which a mount must come back neither too soon nor too late.
+func severalTimes(trap func(*world)) func(*world) {
+	return func(w *world) {
+		for range 5 {
+			trap(w)
 		}
-	},
+	}
 }
 
 func seedFor(bug planted.Bug) uint64 {
