@@ -30,6 +30,7 @@ type Options struct {
 	Mounted       []string // If any are given, these running mounts are used, and none is started.
 	FailingMounts float64  // This percentage of the mounts die or freeze each minute.
 	WarmUp        time.Duration
+	WarmUpRate    int // If it is 0, the warm-up has the same rate.
 	Duration      time.Duration
 	StartAt       time.Time // of the warm-up, so that several runs can share a cluster; zero for at once
 	Fault         Fault     // begins halfway through
@@ -55,7 +56,7 @@ func (o Options) validate(t *Target) error {
 	switch {
 	case o.Rate < 1 || o.Workers < 1 || o.Connections < 1:
 		problem = "the rate, workers and connections must be at least 1"
-	case o.Duration < time.Second || o.WarmUp < 0:
+	case o.Duration < time.Second || o.WarmUp < 0 || o.WarmUpRate < 0:
 		problem = "the duration must be at least a second, and the warm-up cannot be negative"
 	case !o.Fault.valid():
 		problem = fmt.Sprintf("no fault is called %q: --help lists them", o.Fault)
@@ -176,7 +177,9 @@ func (r *run) offer(ctx context.Context) error {
 
 	r.Say("offering %d operations a second from %d workers on %d connections, for %v after %v of warm-up",
 		r.Rate, r.Workers, connections, r.Duration, r.WarmUp)
-	r.schedule = load.Schedule{Rate: float64(r.Rate), Start: r.start(), WarmUp: r.WarmUp, Duration: r.Duration, Seed: r.Seed}
+	r.schedule = load.Schedule{
+		Rate: float64(r.Rate), WarmUpRate: float64(r.WarmUpRate), Start: r.start(), WarmUp: r.WarmUp, Duration: r.Duration, Seed: r.Seed,
+	}
 	var beside sync.WaitGroup
 	var faultErr, mountsErr, profileErr error
 	r.startAnalysts(ctx, &beside, p)

@@ -70,6 +70,8 @@ since a put makes its directories, analysts move and delete only runs that worke
 
 The loop is open: latency runs from when an operation was due, and one that gets
 no answer counts as having taken a minute. The warm-up is checked but not measured.
+Under overload, workers begin the measured time behind. "Answered" leaves out what they
+still do of the warm-up, and "carried" does not: read the cluster's throughput there.
 
 It starts a cluster of its own under $TMPDIR, with tokens on, which keeps history
 and trash for 30 s, unless COPPICE_SERVER is set. Each seed keeps to a directory of
@@ -126,6 +128,7 @@ func (f *flags) define(cmd *cobra.Command) {
 	f.defineForMounts(cmd)
 	set.DurationVar(&f.Duration, "duration", time.Minute, "the measured time")
 	set.DurationVar(&f.WarmUp, "warmup", 5*time.Second, "load before the measured time; 20s for cold")
+	set.IntVar(&f.WarmUpRate, "warmup-rate", 0, "offer another rate in the warm-up, to measure a surge or the recovery from one; its backlog is dropped")
 	set.Uint64Var(&f.Seed, "seed", 0, "seed of the workload and of the store's faults (default: a new one)")
 	set.StringVar((*string)(&f.Fault), "fault", "", "a fault that begins halfway, from the list above")
 	set.BoolVar(&f.kill, "kill-committer", false, "kill the committer halfway, and start it again up to 10 s later")

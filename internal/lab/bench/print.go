@@ -19,6 +19,9 @@ func (r *Report) String() string {
 		r.Seed, r.Store, r.Servers, r.Workers, r.Via, r.Connections, r.DurationS, r.WarmUpS)
 	line("answered", "%.0f operations/s of %d offered; %.0f writes/s, of which %.1f%% changed the tree",
 		r.OpsPerS, r.Rate, r.WritesPerS, 100*r.ChangedShare)
+	if r.Unsent > 0 {
+		line("carried", "%.0f operations/s in the measured time, with those left over from the warm-up", r.CarriedPerS)
+	}
 	line("writes", "p50 %.1f ms, p99 %.1f ms, p99.9 %.1f ms; longest gap %.0f ms",
 		r.WriteP50MS, r.WriteP99MS, r.WriteP999MS, r.LongestGapMS)
 	if r.ReadP999MS > 0 {

@@ -14,7 +14,8 @@ import (
 const minChanged = 0.95
 
 // Report is the result of a run. Its figures are of the operations that were
-// due during the measured time. Those of servers and store include whatever else they did meanwhile.
+// due during the measured time. Those of servers and store include whatever else they did meanwhile,
+// and are divided by the operations that were carried meanwhile.
 type Report struct {
 	Workload    string   `json:"workload"`
 	Via         string   `json:"via"`              // sdk, mount, ghost or s3
@@ -30,6 +31,7 @@ type Report struct {
 	Tokens      bool     `json:"tokens"` // a client without one is turned away
 	PreloadS    float64  `json:"preload_s"`
 	WarmUpS     float64  `json:"warmup_s"`
+	WarmUpRate  int      `json:"warmup_rate,omitempty"`
 	DurationS   float64  `json:"duration_s"`
 	Fault       Fault    `json:"fault,omitempty"`
 	Spared      *Spared  `json:"spared,omitempty"` // It is nil without a fault.
@@ -42,6 +44,9 @@ type Report struct {
 
 	OpsPerS    float64 `json:"ops_per_s"`
 	WritesPerS float64 `json:"writes_per_s"`
+	// CarriedPerS counts the answers that came during the measured time. Under overload it is the higher figure,
+	// since workers then spend part of that time on what was due in the warm-up.
+	CarriedPerS float64 `json:"carried_per_s"`
 	// An operation without an answer is in the percentiles as one of a minute.
 	WriteP50MS   float64 `json:"write_p50_ms"`
 	WriteP99MS   float64 `json:"write_p99_ms"`
@@ -147,11 +152,12 @@ func (r *Report) describe(o Options, connections int) {
 	r.MountFlags = o.MountFlags
 	r.Workload, r.Seed, r.Rate, r.Workers, r.Connections = o.Workload, o.Seed, o.Rate, o.Workers, connections
 	r.WarmUpS, r.DurationS, r.Fault = o.WarmUp.Seconds(), o.Duration.Seconds(), o.Fault
+	r.WarmUpRate = o.WarmUpRate
 }
 
 func (r *Report) measure(duration time.Duration, l load.Result, g *gauges) {
-	seconds, ops, writes := duration.Seconds(), float64(l.Reads+l.Writes), float64(l.Writes)
-	r.OpsPerS, r.WritesPerS = ratio(ops, seconds), ratio(writes, seconds)
+	seconds, writes := duration.Seconds(), float64(l.Writes)
+	r.OpsPerS, r.WritesPerS = ratio(float64(l.Reads+l.Writes), seconds), ratio(writes, seconds)
 	r.WriteP50MS, r.WriteP99MS, r.WriteP999MS = ms(l.Write.P50), ms(l.Write.P99), ms(l.Write.P999)
 	r.ReadP50MS, r.ReadP99MS, r.ReadP999MS = ms(l.Read.P50), ms(l.Read.P99), ms(l.Read.P999)
 	r.LongestGapMS = ms(l.LongestGap)
@@ -159,6 +165,8 @@ func (r *Report) measure(duration time.Duration, l load.Result, g *gauges) {
 	r.ChangedShare = ratio(float64(l.Creates+l.Renames+l.Mkdirs), writes)
 	r.CreateShare, r.RenameShare = ratio(float64(l.Creates), writes), ratio(float64(l.Renames), writes)
 
+	ops := float64(l.Carried.Reads + l.Carried.Writes) // The counters below are of the same time as these.
+	r.CarriedPerS = ratio(ops, seconds)
 	r.Servers, r.ServerRSSMiB = len(g.servers), mib(g.peakRSS)
 	r.SwingsPerS, r.Collections = ratio(g.counted("swings"), seconds), int(g.counted("collections"))
 	r.BlockReadsPerOp, r.CPUUSPerOp = ratio(g.counted("block_reads"), ops), ratio(g.counted("cpu_us"), ops)
@@ -184,7 +192,7 @@ func (r *Report) measure(duration time.Duration, l load.Result, g *gauges) {
 		puts, metadataPuts, metadataBytes := g.traffic(objstore.VerbPut)
 		gets, _, _ := g.traffic(objstore.VerbGet)
 		r.StorePutsPerS, r.MetadataPutsPerS = new(ratio(puts, seconds)), new(ratio(metadataPuts, seconds))
-		r.StoreGetsPerS, r.StoreBytesPerWrite = new(ratio(gets, seconds)), new(ratio(metadataBytes, writes))
+		r.StoreGetsPerS, r.StoreBytesPerWrite = new(ratio(gets, seconds)), new(ratio(metadataBytes, float64(l.Carried.Writes)))
 		r.BucketBytes, r.PeakBucketBytes = new(g.bucketBytes.Load()), new(g.peakBucketBytes)
 		r.GarbageGrowth = g.trend.garbageGrowth()
 	}

@@ -67,6 +67,8 @@ type Schedule struct {
 	WarmUp   time.Duration // what is due during it is sent and checked, but not measured
 	Duration time.Duration
 	Seed     uint64
+	// WarmUpRate is the rate of the warm-up, unless it is 0. What is still unsent when that ends is then dropped.
+	WarmUpRate float64
 }
 
 // From is when the measured time begins.
@@ -84,7 +86,10 @@ func Run(ctx context.Context, s Schedule, workers []Worker, each func(Second)) R
 	ctx, cancel := context.WithDeadline(ctx, s.End().Add(timeout))
 	defer cancel()
 	m := newMeter(s)
-	period := time.Duration(float64(len(workers)) / s.Rate * float64(time.Second))
+	periodAt := func(rate float64) time.Duration {
+		return max(time.Duration(float64(len(workers))/rate*float64(time.Second)), 1)
+	}
+	period := periodAt(s.Rate)
 	phases := rand.New(rand.NewPCG(s.Seed, 0))
 	var running sync.WaitGroup
 	var phase time.Duration
@@ -93,7 +98,14 @@ func Run(ctx context.Context, s Schedule, workers []Worker, each func(Second)) R
 			phase = time.Duration(phases.Int64N(int64(period) + 1))
 		}
 		first := phase
-		running.Go(func() { drive(ctx, w, m, m.shard(i), first, max(period, 1)) })
+		running.Go(func() {
+			if s.WarmUpRate > 0 {
+				early := time.Duration(float64(first) * s.Rate / s.WarmUpRate)
+				drive(ctx, w, m, m.shard(i), stretch{first: early, period: periodAt(s.WarmUpRate), end: m.from})
+				first += m.from
+			}
+			drive(ctx, w, m, m.shard(i), stretch{first: first, period: period, end: m.end})
+		})
 	}
 	for n := time.Second; n <= m.end && retry.Sleep(ctx, time.Until(s.Start.Add(n))); n += time.Second {
 		each(m.second(n))
@@ -102,20 +114,24 @@ func Run(ctx context.Context, s Schedule, workers []Worker, each func(Second)) R
 	return m.result()
 }
 
-// drive keeps one worker to its schedule. Times are offsets from the start.
-func drive(ctx context.Context, w Worker, m *meter, s *shard, due, period time.Duration) {
+// stretch is a part of one worker's schedule, at one rate. Times are offsets from the start.
+type stretch struct{ first, period, end time.Duration }
+
+// drive keeps one worker to its schedule.
+func drive(ctx context.Context, w Worker, m *meter, s *shard, st stretch) {
 	// A context of its own, or all workers would contend for one channel's lock.
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	excusable, _ := w.(Excusable)
 	var excusedUntil time.Duration
-	for ; due < m.end && ctx.Err() == nil; due += period {
+	due := st.first
+	for ; due < st.end && ctx.Err() == nil; due += st.period {
 		if due < excusedUntil {
 			m.excuse(due)
 			continue
 		}
 		now := m.now()
-		if now > m.end+Limit {
+		if now > st.end+Limit {
 			break
 		}
 		if wait := due - now; wait < time.Second {
@@ -131,7 +147,7 @@ func drive(ctx context.Context, w Worker, m *meter, s *shard, due, period time.D
 		}
 		m.record(s, kind, outcome, due)
 	}
-	for ; due < m.end; due += period {
+	for ; due < st.end; due += st.period {
 		m.unsent(s, w.Writes(), due)
 	}
 }

@@ -122,3 +122,32 @@ func TestOnlyWhatAFailedMachineHeldUpIsExcused(t *testing.T) {
 		}
 	})
 }
+
+// Workers that manage half of their load spend the first tenth of the measured time on the warm-up's.
+func TestWhatIsLeftOfTheWarmUpIsCarried(t *testing.T) {
+	r := run(t, func(time.Duration) Outcome {
+		time.Sleep(200 * time.Millisecond)
+		return Changed
+	})
+	if r.Carried.Writes != 5000 || r.Writes > 4800 {
+		t.Errorf("%d were carried and %d answered; want 5000, and under 4800", r.Carried.Writes, r.Writes)
+	}
+}
+
+func TestAWarmUpAtAnotherRateLeavesNoBacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := Schedule{Rate: 1, WarmUpRate: 100, Start: time.Now(), WarmUp: 5 * time.Second, Duration: 10 * time.Second}
+		var early int
+		w := scripted{s.Start, func(now time.Duration) Outcome {
+			if now < s.WarmUp {
+				early++
+			}
+			time.Sleep(100 * time.Millisecond)
+			return Changed
+		}}
+		r := Run(t.Context(), s, []Worker{w}, func(Second) {})
+		if early != 50 || r.Writes != 10 || r.Unsent != 0 || r.Write.P50 > Limit {
+			t.Errorf("%d steps in the warm-up, and then %+v; want 50, and then 10 on time", early, r)
+		}
+	})
+}

@@ -35,8 +35,13 @@ type Result struct {
 	Read, Write Latency
 	LongestGap  time.Duration                    // in which no write at all was acknowledged
 	Excused     int64                            // So many were due from workers whose machine had failed, and are in no other figure.
+	Carried     Carried                          // These alone are counted by when they were answered.
 	Halves      [2]struct{ Read, Write Latency } // These are of what was due before Schedule.Halfway, and after.
 }
+
+// Carried counts the answers that came during the measured time, whenever their operations were due.
+// Workers that are behind begin that time with the warm-up's operations, which are in no other figure.
+type Carried struct{ Reads, Writes int64 }
 
 // tally is Counts and the histograms behind two Latencies.
 type tally struct {
@@ -103,8 +108,9 @@ func latency(h *hdr.Histogram) Latency {
 // shard is the part of a meter that some of the workers share.
 type shard struct {
 	sync.Mutex
-	second tally
-	halves [2]tally // of the measured time
+	second  tally
+	halves  [2]tally // of the measured time
+	carried Carried
 }
 
 type meter struct {
@@ -148,6 +154,13 @@ func (m *meter) record(s *shard, kind Kind, outcome Outcome, due time.Duration) 
 	s.second.add(kind, outcome, now-due)
 	if due >= m.from {
 		m.half(s, due).add(kind, outcome, now-due)
+	}
+	switch {
+	case outcome == Failed || now < m.from || now >= m.end:
+	case kind == Read:
+		s.carried.Reads++
+	default:
+		s.carried.Writes++
 	}
 }
 
@@ -204,6 +217,10 @@ func (m *meter) result() Result {
 		half := m.drain(func(s *shard) *tally { return &s.halves[i] })
 		r.Halves[i].Read, r.Halves[i].Write = latency(half.read), latency(half.write)
 		all.take(&half)
+	}
+	for _, s := range m.shards {
+		r.Carried.Reads += s.carried.Reads
+		r.Carried.Writes += s.carried.Writes
 	}
 	r.Counts, r.Read, r.Write = all.Counts, latency(all.read), latency(all.write)
 	return r
