@@ -63,7 +63,7 @@ func killMount(ctx context.Context, r *run, i int) error {
 	r.failures.note(&r.failures.Killed, fileOpen)
 	starting, cancel := context.WithTimeout(context.WithoutCancel(ctx), dialWithin)
 	defer cancel()
-	l, err := r.frontends.startMount(starting, i)
+	l, err := r.frontends.replaceMount(starting, i)
 	if err != nil {
 		return fmt.Errorf("replace a mount: %w", err)
 	}
@@ -73,7 +73,6 @@ func killMount(ctx context.Context, r *run, i int) error {
 }
 
 func freezeMount(ctx context.Context, r *run, i int) error {
-	defer r.frontends.forbidForks()()
 	m := r.frontends.machines[i]
 	fileOpen := m.strike(ctx, (*life).Pause)
 	r.failures.note(&r.failures.Frozen, fileOpen)
@@ -95,8 +94,24 @@ func (r *run) failMounts(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithDeadline(ctx, r.schedule.End())
 	defer cancel()
-	perMinute := r.FailingMounts / 100 * float64(r.Frontends)
-	return r.harmMounts(ctx, time.Duration(float64(time.Minute)/perMinute), killMount, freezeMount)
+	return r.harmMounts(ctx, r.failingPace(), killMount, freezeMount)
+}
+
+// failingPace is the time from one failure of a mount to the next, under FailingMounts.
+func (o Options) failingPace() time.Duration {
+	perMinute := o.FailingMounts / 100 * float64(o.Frontends)
+	return time.Duration(float64(time.Minute) / perMinute)
+}
+
+// mostKills bounds the mounts that a run kills.
+func (o Options) mostKills() (kills int) {
+	if o.FailingMounts > 0 {
+		kills += int(o.Duration/o.failingPace())/2 + 1
+	}
+	if o.Fault == mountsDie {
+		kills += int(o.Duration/2/mountsFailEvery) + 1
+	}
+	return kills
 }
 
 // harmMounts takes the harms by turns, one at once and then at a steady pace, until ctx ends.

@@ -188,7 +188,7 @@ func kill(ctx context.Context, r *run, p *cluster.Process) error {
 	p.Kill()
 	r.awaitDowntime(ctx)
 	r.Say("starting %s again", p.Name)
-	return r.frontends.forking(p.Start)
+	return p.Start()
 }
 
 func pause(ctx context.Context, r *run, p *cluster.Process) error {
@@ -202,7 +202,7 @@ func pause(ctx context.Context, r *run, p *cluster.Process) error {
 func restart(_ context.Context, r *run, p *cluster.Process) error {
 	p.Stop()
 	r.Say("starting %s again", p.Name)
-	return r.frontends.forking(p.Start)
+	return p.Start()
 }
 
 func stutter(ctx context.Context, _ *run, p *cluster.Process) error {

@@ -49,9 +49,10 @@ type frontends struct {
 	machines []*machine // There is one for each mount or ghost that is in use.
 	// stopWithContext undoes the arrangement by which an interrupted run ends its system calls.
 	stopWithContext func() bool
-	// forks is held to start a process, and shared while a real mount is frozen. A child closes the files that it
-	// has inherited, so it would wait for that mount, and every worker's open would wait for the child.
-	forks sync.RWMutex
+	// Nothing is forked under load, since the child would wait for every file that a worker has open on a mount.
+	// These replace the real mounts that are killed.
+	spares    chan *cluster.Process
+	undoForks []func()
 
 	mu        sync.Mutex
 	all       []frontend         // Ghosts are not among them.
@@ -119,7 +120,10 @@ func (f *frontends) startMounts(ctx context.Context) error {
 			f.machines = append(f.machines, newMachine(l))
 		}
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return f.forkAhead()
 }
 
 // newName returns an unused path for a frontend's files.
@@ -159,6 +163,27 @@ func (f *frontends) startMount(ctx context.Context, i int) (*life, error) {
 	if f.options.Via == workload.ViaGhost {
 		return startGhost(ctx, rotate(f.target.client, i), f.newName(), f.options.MountFlags)
 	}
+	p, err := f.describeMount(i)
+	if err != nil {
+		return nil, err
+	}
+	return f.startProcess(ctx, p)
+}
+
+// replaceMount is startMount under load.
+func (f *frontends) replaceMount(ctx context.Context, i int) (*life, error) {
+	if f.options.Via == workload.ViaGhost {
+		return f.startMount(ctx, i)
+	}
+	select {
+	case p := <-f.spares:
+		return f.startProcess(ctx, p)
+	default:
+		return nil, errors.New("more mounts were killed than planned")
+	}
+}
+
+func (f *frontends) describeMount(i int) (*cluster.Process, error) {
 	program, err := os.Executable()
 	if err != nil {
 		return nil, err
@@ -166,11 +191,43 @@ func (f *frontends) startMount(ctx context.Context, i int) (*life, error) {
 	p := f.describe(i)
 	p.Env = append(p.Env, "GOMAXPROCS=", "GOGC=") // Whatever the load is tuned with, a mount has its defaults.
 	p.Argv = slices.Concat([]string{program, "mount"}, f.options.MountFlags, []string{p.Name})
-	if err := f.forking(func() error { return cluster.StartMount(ctx, p, p.Name) }); err != nil {
+	return p, nil
+}
+
+func (f *frontends) startProcess(ctx context.Context, p *cluster.Process) (*life, error) {
+	if err := cluster.StartMount(ctx, p, p.Name); err != nil {
 		return nil, err
 	}
 	f.add(p, mount(p.Name))
 	return &life{calls: mount(p.Name), victim: mountProcess{p, f}}, nil
+}
+
+// forkAhead forks all the processes that faults may start while workers use real mounts.
+func (f *frontends) forkAhead() error {
+	if f.options.Via != workload.ViaMount {
+		return nil
+	}
+	var all []*cluster.Process
+	if f.options.Fault != "" {
+		all = slices.Clone(f.target.cluster.Servers())
+	}
+	f.spares = make(chan *cluster.Process, f.options.mostKills())
+	for i := range cap(f.spares) {
+		p, err := f.describeMount(i)
+		if err != nil {
+			return err
+		}
+		f.spares <- p
+		all = append(all, p)
+	}
+	for _, p := range all {
+		undo, err := p.ForkAhead()
+		if err != nil {
+			return err
+		}
+		f.undoForks = append(f.undoForks, undo)
+	}
+	return nil
 }
 
 func (f *frontends) startEndpoints(ctx context.Context) error {
@@ -190,22 +247,6 @@ func (f *frontends) startEndpoints(ctx context.Context) error {
 		f.add(p, newEndpoint(url, f.target.client.Token, o.Workers/o.Frontends+1))
 	}
 	return nil
-}
-
-// forking runs what starts a process, once no real mount is frozen.
-func (f *frontends) forking(start func() error) error {
-	f.forks.Lock()
-	defer f.forks.Unlock()
-	return start()
-}
-
-// forbidForks is called before a mount is frozen.
-func (f *frontends) forbidForks() (allow func()) {
-	if f.options.Via == workload.ViaGhost {
-		return func() {}
-	}
-	f.forks.RLock()
-	return f.forks.RUnlock
 }
 
 // mountProcess is the victim that is a real mount.
@@ -287,6 +328,9 @@ func (f *frontends) stop() {
 	}
 	if f.stopWithContext != nil {
 		f.stopWithContext()
+	}
+	for _, undo := range f.undoForks {
+		undo()
 	}
 	for _, frontend := range f.all {
 		if e, ok := frontend.(*endpoint); ok {

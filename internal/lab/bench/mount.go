@@ -164,21 +164,17 @@ func (m mount) open(_ context.Context, path string) (io.ReadCloser, int64, error
 }
 
 // withFile keeps the file from Go's poller, which is a request that other programs do not make.
-// It also keeps it from a server that is started meanwhile, which could not begin until its own close had saved the file.
 func (m mount) withFile(path string, flags int, use func(*os.File) error) error {
-	syscall.ForkLock.RLock()
 	var fd int
 	err := uninterrupted(func() (err error) {
 		fd, err = syscall.Open(string(m)+path, flags|syscall.O_CLOEXEC, 0o644)
 		return err
 	})
 	if err != nil {
-		syscall.ForkLock.RUnlock()
 		return err
 	}
 	file := os.NewFile(uintptr(fd), path)
 	err = use(file)
-	syscall.ForkLock.RUnlock()
 	return fromClose(err, file.Close())
 }
 

@@ -33,6 +33,13 @@ type Process struct {
 	mu          sync.Mutex
 	incarnation *incarnation
 	paused      bool
+	forked      *forked // The next Start uses it, unless it is nil.
+}
+
+// forked is a shell that becomes the process once it reads a line, and ends if its input is closed.
+type forked struct {
+	*incarnation
+	input *os.File
 }
 
 // incarnation is one run of a Process.
@@ -57,20 +64,63 @@ func (p *Process) Start() error {
 	if p.incarnation.alive() {
 		return fmt.Errorf("%s is running already", p.Name)
 	}
-	log, err := os.OpenFile(p.Log, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	inc, err := p.nextIncarnation()
 	if err != nil {
-		return err
-	}
-	defer log.Close()
-	cmd := exec.Command(p.Argv[0], p.Argv[1:]...)
-	cmd.Stdout, cmd.Stderr, cmd.Env, cmd.SysProcAttr = log, log, append(environment(), p.Env...), childAttributes()
-	inc, started := &incarnation{exited: make(chan struct{})}, make(chan error)
-	go inc.run(cmd, started)
-	if err := <-started; err != nil {
 		return fmt.Errorf("start %s: %w", p.Name, err)
 	}
 	p.incarnation, p.paused = inc, false
 	return nil
+}
+
+func (p *Process) nextIncarnation() (*incarnation, error) {
+	shell := p.forked
+	if shell == nil {
+		return p.spawn(exec.Command(p.Argv[0], p.Argv[1:]...))
+	}
+	p.forked = nil
+	defer shell.input.Close()
+	_, err := shell.input.WriteString("\n")
+	return shell.incarnation, err
+}
+
+// ForkAhead does now the fork that the next Start needs, until the function that it returns is called.
+//
+// A child closes the files that it has inherited, and on a mount each close waits for a save. So a caller that is going
+// to keep files open there must not fork meanwhile.
+func (p *Process) ForkAhead() (undo func(), err error) {
+	read, write, err := os.Pipe()
+	if err != nil {
+		return nil, err
+	}
+	defer read.Close()
+	cmd := exec.Command("sh", slices.Concat([]string{"-c", `read -r _ && exec "$@" </dev/null`, "sh"}, p.Argv)...)
+	cmd.Stdin = read
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	inc, err := p.spawn(cmd)
+	if err != nil {
+		write.Close()
+		return nil, fmt.Errorf("fork for %s: %w", p.Name, err)
+	}
+	p.forked = &forked{inc, write}
+	return func() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.forked = nil
+		write.Close()
+	}, nil
+}
+
+func (p *Process) spawn(cmd *exec.Cmd) (*incarnation, error) {
+	log, err := os.OpenFile(p.Log, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	if err != nil {
+		return nil, err
+	}
+	defer log.Close()
+	cmd.Stdout, cmd.Stderr, cmd.Env, cmd.SysProcAttr = log, log, append(environment(), p.Env...), childAttributes()
+	inc, started := &incarnation{exited: make(chan struct{})}, make(chan error)
+	go inc.run(cmd, started)
+	return inc, <-started
 }
 
 func (inc *incarnation) run(cmd *exec.Cmd, started chan<- error) {
