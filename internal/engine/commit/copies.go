@@ -125,11 +125,34 @@ func (seq *sequencer) inheritCopies(head *commitlog.State) {
 	// Those that the register carries are left to inheritBacklog.
 	ids = slices.DeleteFunc(ids, func(id commitlog.ID) bool { return id.Number > seq.root.Stored() })
 	if len(ids) > 0 {
-		log := seq.cfg.Log
-		seq.owed.owe(ids[0].Number, time.Time{}, func(ctx context.Context) error {
-			return log.CompleteCopies(ctx, ids)
-		})
+		c := seq.Committer // The work outlasts the epoch, and must not hold on to it.
+		c.owed.owe(ids[0].Number, time.Time{}, func(ctx context.Context) error { return c.completeTail(ctx, ids) })
 	}
+}
+
+// completeTail completes the copies of those of some commits that no announced checkpoint has passed, and gives up once
+// one passes another. Its maker has seen to that commit, which may now be collected, and would be looked for in vain.
+func (c *Committer) completeTail(ctx context.Context, ids []commitlog.ID) error {
+	s, err := c.cfg.Replica.AtLeast(ctx, 0)
+	if err != nil {
+		return err
+	}
+	first := slices.IndexFunc(ids, func(id commitlog.ID) bool { return id.Number > s.Checkpoint.Number })
+	if first < 0 {
+		return nil
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	c.owed.tasks.Go(func() {
+		defer cancel()
+		for s.Checkpoint.Number < ids[first].Number {
+			s, err = c.cfg.Replica.AtLeast(ctx, s.Number+1)
+			if err != nil {
+				return
+			}
+		}
+	})
+	return c.cfg.Log.CompleteCopies(ctx, ids[first:])
 }
 
 // raceCopies returns once either copy of a commit, or of a segment, is stored. It owes the other from then on.

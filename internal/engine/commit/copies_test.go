@@ -156,6 +156,49 @@ func TestANewCommitterCompletesTheCopiesOfTheTail(t *testing.T) {
 	})
 }
 
+// lateLooks does not answer a HEAD until it is open.
+type lateLooks struct {
+	objstore.Store
+	open chan struct{}
+}
+
+func (s lateLooks) Head(ctx context.Context, key string) (objstore.Object, error) {
+	select {
+	case <-s.open:
+		return s.Store.Head(ctx, key)
+	case <-ctx.Done():
+		return objstore.Object{}, ctx.Err()
+	}
+}
+
+func TestCheckpointsDoNotWaitForAnInheritedCommitThatWasCollected(t *testing.T) {
+	simulate(t, func(t *testing.T, c *Cluster) {
+		often := commit.Options{CheckpointEvery: 100 * time.Millisecond}
+		first := c.Lead("a", commit.Options{CheckpointEvery: time.Hour})
+		first.Do("put /a")
+		inherited := c.Register.Root().Head.Pack()
+		first.Kill()
+
+		store, late := c.Store, lateLooks{c.Store, make(chan struct{})}
+		c.Store = late
+		b := c.Lead("b", often)
+		b.Do("put /b")
+		c.Store = store
+		c.Lead("c", often).Do("put /c")
+		Pass(time.Second)
+		c.Lose(inherited)
+		close(late.open)
+
+		c.Register.Lead("b")
+		Pass(time.Second)
+		version := b.Do("put /again")
+		Pass(time.Second)
+		if got := b.Latest().Checkpoint.Number; got < version {
+			t.Errorf("the checkpoint is of version %d, and not of %d", got, version)
+		}
+	})
+}
+
 // A checkpoint is the only cure for a commit that is gone, so it must not wait for that.
 func TestCompletingCopiesPassesOverACommitThatHasNone(t *testing.T) {
 	simulate(t, func(t *testing.T, c *Cluster) {
