@@ -47,6 +47,7 @@ var further = []scenario{
 	{"vouched", options{crowd: 4, flags: []string{"--crowd=1"}, trash: 150 * time.Second, onlyLoads: "^walks$"}, vouched},
 	{"first-walks", options{crowd: 4, flags: []string{"--crowd=1"}, store: "calm", onlyLoads: "^walks$"}, func(*run) { sleep(15) }},
 	{"announced", options{flags: []string{"--crowd=1"}}, func(r *run) { mixed(r, 8, 1) }},
+	{"kept", options{idle: true, store: "calm", history: time.Hour}, kept},
 	{"tasks", options{crowd: 4, onlyLoads: "^tasks$"}, func(r *run) { servers(r); mixed(r, 6, 1) }},
 	{"lost-disks", options{idle: true, ack: "replicated", history: time.Hour}, lostDisks},
 	{"scratch", options{trash: time.Hour, onlyLoads: "^$"}, scratch},

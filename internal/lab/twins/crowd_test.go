@@ -11,31 +11,36 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/lab/fakestore"
+	"github.com/coppicefs/coppice/internal/server"
+	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
-// crowding makes three mounts count as a crowd, so that servers vouch for directories. The zero crowding does not.
-type crowding struct {
-	term       time.Duration
-	allowOther bool
+// crowded makes three mounts count as a crowd, so that servers vouch for directories.
+func crowded(term time.Duration) servertest.Option {
+	return func(_ int, cfg *server.NodeConfig) {
+		cfg.Commit.Crowd, cfg.Commit.VouchFor, cfg.Commit.Young = 1, term, time.Millisecond
+	}
 }
 
 // longTerm outlasts several steps on a busy machine.
 const longTerm = 1600 * time.Millisecond
 
 func TestACrowdAgreesWithALocalDirectory(t *testing.T) {
-	for seed := *firstSeed; seed < *firstSeed+max(1, *seeds*2/3); seed++ {
+	for i := range max(1, *seeds*2/3) {
+		seed := *firstSeed + 3 + i // By default one lets all users in, and one keeps names.
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			playIn(t, seed, crowding{term: 200 * time.Millisecond, allowOther: seed%2 == 1}, (*world).wanderUnderFaults)
+			playOn(t, fakestore.Hostile(), seed, (*world).wanderUnderFaults, crowded(200*time.Millisecond))
 		})
 	}
 }
 
 func TestNoColdWalkIsStale(t *testing.T) {
-	for _, allowOther := range []bool{false, true} {
-		t.Run(fmt.Sprint("allow other ", allowOther), func(t *testing.T) {
+	for _, seed := range []uint64{0, allowOtherSeed} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			playIn(t, 0, crowding{term: longTerm, allowOther: allowOther}, (*world).changeAfterColdWalks)
+			playOn(t, fakestore.Hostile(), seed, (*world).changeAfterColdWalks, crowded(longTerm))
 		})
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -14,6 +13,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/coppicefs/coppice/internal/base/planted"
+	"github.com/coppicefs/coppice/internal/lab/fakestore"
+	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
 // traps has, for each bug, steps of the random test that are sure to meet it.
@@ -27,24 +28,48 @@ var traps = map[planted.Bug]func(*world){
 	planted.SkipKernelWait: func(w *world) { w.moveBusyDirectory(w.sites[0], w.sites[1]) },
 	planted.LateTimeouts:   (*world).stallFirst,
 
+	planted.KeepOverGaps: severalTimes((*world).undoWhatIsHeld),
+	planted.KeepRefused:  severalTimes((*world).changeDuringFailovers),
+
 	planted.SkipAnnouncing: (*world).changeAfterColdWalks,
 	planted.SkipTerm:       (*world).changeAfterColdWalks,
 	planted.VouchAnnounced: (*world).changeAfterColdWalks,
 	planted.VouchForEver:   (*world).changeAfterColdWalks,
 }
 
-func crowdFor(bug planted.Bug) crowding {
-	if slices.Contains([]planted.Bug{planted.SkipAnnouncing, planted.SkipTerm, planted.VouchAnnounced, planted.VouchForEver}, bug) {
-		return crowding{term: longTerm}
+func optionsFor(bug planted.Bug) []servertest.Option {
+	switch bug {
+	case planted.SkipAnnouncing, planted.SkipTerm, planted.VouchAnnounced, planted.VouchForEver:
+		return []servertest.Option{crowded(longTerm)}
 	}
-	return crowding{}
+	return nil
+}
+
+// severalTimes is for a trap in which a mount must come back neither too soon nor too late.
+func severalTimes(trap func(*world)) func(*world) {
+	return func(w *world) {
+		for range 5 {
+			trap(w)
+		}
+	}
 }
 
 func seedFor(bug planted.Bug) uint64 {
 	if bug == planted.SkipKernelWait || bug == planted.LateTimeouts {
 		return kernelNamesSeed
 	}
+	if bug == planted.KeepRefused {
+		return allowOtherSeed
+	}
 	return 0
+}
+
+// storeFor spares a recovery the wait for listings that lag.
+func storeFor(bug planted.Bug) fakestore.Faults {
+	if bug == planted.KeepOverGaps {
+		return fakestore.Calm()
+	}
+	return fakestore.Hostile()
 }
 
 func (w *world) stallFirst() {
@@ -72,7 +97,7 @@ func TestEachPlantedBugIsCaught(t *testing.T) {
 		t.Run(string(bug), func(t *testing.T) {
 			t.Parallel()
 			if planted.On(bug) {
-				playIn(t, seedFor(bug), crowdFor(bug), trap)
+				playOn(t, storeFor(bug), seedFor(bug), trap, optionsFor(bug)...)
 				return
 			}
 			run := exec.CommandContext(t.Context(), os.Args[0], "-test.run", fmt.Sprintf("^%s$", t.Name()))

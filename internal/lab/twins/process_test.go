@@ -53,6 +53,8 @@ func TestMain(m *testing.M) {
 //	watch   Say "leased" at the next answer from memory. With kernel names, that must be one which is to be kept.
 //	stall   The same, and then stop, before the reply and with the network held up.
 //	mend    Let the network go on.
+//	cut     Hold the network up.
+//	heal    Let it go on, and give no answer.
 func runMount(dir, spool string, kernelNames, allowOther bool, servers []string) error {
 	var network sync.RWMutex
 	var order atomic.Value
@@ -87,11 +89,18 @@ func runMount(dir, spool string, kernelNames, allowOther bool, servers []string)
 		return err
 	}
 	fmt.Println("ok")
-	for lines := bufio.NewScanner(os.Stdin); lines.Scan(); fmt.Println("ok") {
-		if lines.Text() == "mend" {
+	for lines := bufio.NewScanner(os.Stdin); lines.Scan(); {
+		switch lines.Text() {
+		case "cut":
+			network.Lock()
+		case "mend":
 			network.Unlock()
+		case "heal":
+			network.Unlock()
+			continue
 		}
 		order.Store(lines.Text())
+		fmt.Println("ok")
 	}
 	return nil
 }

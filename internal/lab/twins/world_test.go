@@ -22,8 +22,7 @@ import (
 
 // world is one run.
 type world struct {
-	kernelNames bool
-	crowding
+	kernelNames, allowOther bool
 
 	model
 	*rand.Rand
@@ -58,10 +57,15 @@ type site struct {
 // kernelNamesSeed is the first seed whose mounts let the kernel keep names. Every third does.
 const kernelNamesSeed = 2
 
-// play runs a script in a new world. The first difference ends it.
-func play(t *testing.T, seed uint64, script func(*world)) { playIn(t, seed, crowding{}, script) }
+// allowOtherSeed is the first whose mounts let all users in, and have the kernel check permissions. Every fifth does.
+const allowOtherSeed = 4
 
-func playIn(t *testing.T, seed uint64, crowd crowding, script func(*world)) {
+// play runs a script in a new world. The first difference ends it.
+func play(t *testing.T, seed uint64, script func(*world)) {
+	playOn(t, fakestore.Hostile(), seed, script)
+}
+
+func playOn(t *testing.T, store fakestore.Faults, seed uint64, script func(*world), options ...servertest.Option) {
 	if os.Geteuid() != 0 || unix.Access("/dev/fuse", unix.W_OK) != nil {
 		t.Skip("this needs root and FUSE")
 	}
@@ -69,16 +73,13 @@ func playIn(t *testing.T, seed uint64, crowd crowding, script func(*world)) {
 	w := &world{
 		model: model{entries: map[uint64]*entry{}}, Rand: rand.New(rand.NewPCG(seed, 0)),
 		t: t, local: filepath.Join(dir, "local"), began: time.Now(), timeToErr: 300 * time.Millisecond,
-		kernelNames: seed%3 == kernelNamesSeed, crowding: crowd,
+		kernelNames: seed%3 == kernelNamesSeed, allowOther: seed%5 == allowOtherSeed,
 	}
 	patient := func(_ int, cfg *server.NodeConfig) {
 		cfg.Commit.AskTimeout = stuck
 		cfg.Commit.Quiet = 20 * time.Millisecond // Subtrees are then granted between one step and the next.
-		if crowd.term != 0 {
-			cfg.Commit.Crowd, cfg.Commit.VouchFor, cfg.Commit.Young = 1, crowd.term, time.Millisecond
-		}
 	}
-	w.cluster = servertest.StartOn(t, fakestore.Hostile(), 3, servertest.RealTick, patient)
+	w.cluster = servertest.StartOn(t, store, 3, append(options, servertest.RealTick, patient)...)
 	defer w.tearDown()
 	w.setUp(dir)
 	script(w)
