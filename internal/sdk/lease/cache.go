@@ -4,6 +4,7 @@
 // are paths. No write moves, removes or replaces a directory at a place, or changes its mode or owner, until the mount
 // has given the place up or its lease has lapsed. The polls also bring questions, such as whether a file is still open.
 // A quiet directory may be granted as a subtree, in which nothing changes at all: see subtree.go.
+// A server may vouch for directories that are no places: see vouch.go.
 //
 // Invariants:
 //   - The clock is read after a lookup has come, and a term counts from before its poll was sent. So no pause of
