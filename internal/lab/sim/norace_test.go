@@ -2,4 +2,6 @@
 
 package sim_test
 
+const raceDetector = false
+
 const defaultSchedules = 300

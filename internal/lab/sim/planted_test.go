@@ -12,6 +12,8 @@ import (
 	"github.com/coppicefs/coppice/internal/base/planted"
 )
 
+func init() { buildTags = []string{"planted"} }
+
 // With -v it tells how rare a catch is, from the first -failures of them.
 func TestEachPlantedBugIsCaught(t *testing.T) {
 	catchEach(t, api.AckStored,

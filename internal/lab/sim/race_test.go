@@ -2,5 +2,7 @@
 
 package sim_test
 
+const raceDetector = true
+
 // The race detector makes a schedule ten times dearer.
 const defaultSchedules = 30

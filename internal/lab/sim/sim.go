@@ -13,9 +13,8 @@
 // A harsh schedule (harsh.go) adds more faults and other clients, and shrinks the limits. Either kind can run under the
 // rule "replicated" (replicated.go), and may then end with the loss of every disk (disaster.go).
 //
-// The seed does not fix Go's choice among ready goroutines and select cases,
-// nor the jitter of retries. A seed therefore repeats its settings and faults,
-// but not every interleaving, and a failure may take many runs to come back.
+// The tests run schedules on the runtime of package seeded, where a seed also decides the order of goroutines and
+// the jitter of retries. So a schedule repeats exactly, until the code changes.
 package sim
 
 import (
@@ -34,6 +33,7 @@ import (
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
 	"github.com/coppicefs/coppice/internal/lab/history"
 	"github.com/coppicefs/coppice/internal/lab/race"
+	"github.com/coppicefs/coppice/internal/lab/seeded"
 	"github.com/coppicefs/coppice/internal/register/registertest"
 	"github.com/coppicefs/coppice/internal/server"
 )
@@ -58,20 +58,26 @@ type world struct {
 	crew           crew // It is nil unless the schedule is harsh.
 }
 
+// Interleaving picks one of the orders in which the goroutines of each schedule can run.
+var Interleaving uint64
+
 // Run runs the schedule of a seed, fails t if it breaks a rule, and returns what it reached.
 func Run(t *testing.T, seed uint64, ack api.Ack) Tally { return run(t, drawSettings(seed).under(ack)) }
 
 func run(t *testing.T, s *settings) Tally {
 	cryptotest.SetGlobalRandom(t, s.seed)
-	var tally Tally
-	synctest.Test(t, func(t *testing.T) {
-		w := newWorld(s)
-		w.run(t.Context())
-		w.network.Close()
-		w.tasks.Wait()
-		time.Sleep(time.Minute) // whatever outlives this has leaked, and synctest says so
-		tally = w.conclude(t)
+	tally := Tally{}
+	choices := seeded.Run(s.seed+Interleaving<<40, func() {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(s)
+			w.run(t.Context())
+			w.network.Close()
+			w.tasks.Wait()
+			time.Sleep(time.Minute) // whatever outlives this has leaked, and synctest says so
+			tally = w.conclude(t)
+		})
 	})
+	tally["choices of the runtime"] = choices
 	return tally
 }
 

@@ -1,0 +1,78 @@
+package sim_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/lab/seeded"
+)
+
+var (
+	buildTags []string // These are the ones that this program was built with.
+	buildDir  string   // It holds the seeded program, once that is needed.
+)
+
+func TestMain(m *testing.M) {
+	m.Run()
+	os.RemoveAll(buildDir)
+}
+
+// seededProgram is this program on a seeded runtime.
+var seededProgram = sync.OnceValues(func() (program string, err error) {
+	if seeded.On {
+		return os.Args[0], nil
+	}
+	buildDir, err = os.MkdirTemp("", "coppice-seeded-")
+	if err != nil {
+		return "", err
+	}
+	return seeded.Build(context.Background(), buildDir, raceDetector, buildTags...)
+})
+
+// program returns what runs schedules, and whether they repeat there.
+func program(t *testing.T) (path string, repeats bool) {
+	if *unseeded {
+		return os.Args[0], false
+	}
+	path, err := seededProgram()
+	if errors.Is(err, seeded.ErrCannotOverlay) {
+		t.Log(err)
+		return os.Args[0], false
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return path, true
+}
+
+// command returns a process that runs some schedules on one core.
+func command(t *testing.T, first, count uint64, fanout int, harsh bool, ack api.Ack) *exec.Cmd {
+	path, repeats := program(t)
+	cmd := exec.Command(path, "-test.run=^TestSeed$", "-test.timeout="+timeLeft(t).String(), fmt.Sprint("-unseeded=", !repeats),
+		fmt.Sprint("-seed=", first), fmt.Sprint("-schedules=", count), fmt.Sprint("-interleaving=", *order),
+		fmt.Sprint("-fanout=", fanout), fmt.Sprint("-harsh=", harsh), "-ack="+string(ack))
+	env := seeded.Env
+	if !repeats {
+		env = []string{"GOMAXPROCS=1", "GOGC=400", "GODEBUG=gcshrinkstackoff=1"}
+	}
+	cmd.Env = slices.Concat(os.Environ(), env)
+	return cmd
+}
+
+// timeLeft is how long a process may run. At idle priority it may get no processor for minutes, so only the test's own
+// limit is one. It ends a little sooner, to have its stacks reported.
+func timeLeft(t *testing.T) time.Duration {
+	deadline, bounded := t.Deadline()
+	if !bounded {
+		return 0
+	}
+	return max(time.Until(deadline)-10*time.Second, time.Second)
+}
