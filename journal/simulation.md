@@ -25,11 +25,11 @@ TLS, tokens and the S3 client are not simulated. Torture covers the first two an
 
 **One process to a core.** Each runs 25 seeds, so a panic or a hang costs one schedule and names its seed.
 
-**A seed does not repeat exactly.** It fixes the settings, the faults, the load's choices, the random choices of
-the network and the store, and `crypto/rand`. It does not fix Go's choice among `select` cases, the order
+**At first a seed did not repeat exactly.** [It does now](seeded-runtime.md). It fixed the settings, the faults, the load's choices, the random choices of
+the network and the store, and `crypto/rand`. It did not fix Go's choice among `select` cases, the order
 of maps, or the jitter of retries; only a patched runtime would. Ten seeds that had caught a planted bug
 were run 20 times each on one core, and failed 2, 13, 15, 16, 16, 17, 19, 20, 20 and 20 times. So the replay
-command tries 200 times, and a failure keeps its log, its history, and the stacks of whatever was stuck.
+command tried 200 times. A failure keeps its log, its history, and the stacks of whatever was stuck.
 
 **A pause holds one goroutine at a named point**, since a bubble cannot stop a process. Its register
 node goes on ticking. Whole-process pauses are left to torture.

@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"slices"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -56,9 +57,11 @@ func program(t *testing.T) (path string, repeats bool) {
 // command returns a process that runs some schedules on one core.
 func command(t *testing.T, first, count uint64, fanout int, harsh bool, ack api.Ack) *exec.Cmd {
 	path, repeats := program(t)
-	cmd := exec.Command(path, "-test.run=^TestSeed$", "-test.timeout="+timeLeft(t).String(), fmt.Sprint("-unseeded=", !repeats),
+	cmd := exec.CommandContext(untilDeadline(t), path, "-test.run=^TestSeed$", fmt.Sprint("-unseeded=", !repeats),
 		fmt.Sprint("-seed=", first), fmt.Sprint("-schedules=", count), fmt.Sprint("-interleaving=", *order),
 		fmt.Sprint("-fanout=", fanout), fmt.Sprint("-harsh=", harsh), "-ack="+string(ack))
+	// A timeout of its own would never end a loop that does not block, since nothing preempts that.
+	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGQUIT) }
 	env := seeded.Env
 	if !repeats {
 		env = []string{"GOMAXPROCS=1", "GOGC=400", "GODEBUG=gcshrinkstackoff=1"}
@@ -67,12 +70,14 @@ func command(t *testing.T, first, count uint64, fanout int, harsh bool, ack api.
 	return cmd
 }
 
-// timeLeft is how long a process may run. At idle priority it may get no processor for minutes, so only the test's own
-// limit is one. It ends a little sooner, to have its stacks reported.
-func timeLeft(t *testing.T) time.Duration {
+// untilDeadline is how long a process may run. At idle priority it may get no processor for minutes, so only the test's
+// own limit is one. It ends a little sooner, to have its stacks reported.
+func untilDeadline(t *testing.T) context.Context {
 	deadline, bounded := t.Deadline()
 	if !bounded {
-		return 0
+		return t.Context()
 	}
-	return max(time.Until(deadline)-10*time.Second, time.Second)
+	ctx, cancel := context.WithDeadline(t.Context(), deadline.Add(-10*time.Second))
+	t.Cleanup(cancel)
+	return ctx
 }
