@@ -55,9 +55,9 @@ func program(t *testing.T) (path string, repeats bool) {
 }
 
 // command returns a process that runs some schedules on one core.
-func command(t *testing.T, first, count uint64, fanout int, harsh bool, ack api.Ack) *exec.Cmd {
+func command(ctx context.Context, t *testing.T, first, count uint64, fanout int, harsh bool, ack api.Ack) *exec.Cmd {
 	path, repeats := program(t)
-	cmd := exec.CommandContext(untilDeadline(t), path, "-test.run=^TestSeed$", fmt.Sprint("-unseeded=", !repeats),
+	cmd := exec.CommandContext(ctx, path, "-test.run=^TestSeed$", fmt.Sprint("-unseeded=", !repeats),
 		fmt.Sprint("-seed=", first), fmt.Sprint("-schedules=", count), fmt.Sprint("-interleaving=", *order),
 		fmt.Sprint("-fanout=", fanout), fmt.Sprint("-harsh=", harsh), "-ack="+string(ack))
 	// A timeout of its own would never end a loop that does not block, since nothing preempts that.
