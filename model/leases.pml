@@ -14,6 +14,7 @@
 // With GAP, the tree may change before the takeover with no regard to the row, once every term has run out. A recovery
 // does that, and so does an epoch that cannot read the rows. With TWICE there are two takeovers. To bound that
 // search there is then one lease, a replaced committer does nothing, and the mount makes no write.
+// A committer may then also note in the row how much is left of its wait for a mount that it has not heard.
 //
 // check: pass -DSOUND
 // check: pass -DSUBTREE
@@ -21,6 +22,7 @@
 // check: pass -DGAP
 // check: pass -DTWICE
 // check: fail -DGAP -DKEEP_OVER_GAP    a place is kept though an epoch has committed of which the mount has not heard
+// check: fail -DTWICE -DRENEW_ABSENT   a lease is renewed while its row says that its holder is absent
 // check: fail -DKEEP_ANY_LEASE         a place is kept under another lease than that of its grant
 // check: fail -DTWICE -DKEEP_ACKED     the first recall is acknowledged before the place has been granted again
 // check: fail -DKEEP_REFUSED           a place is kept though it was not granted again
@@ -69,6 +71,9 @@
 #ifndef KEEP_ANY_LEASE
 #define KEEP_ANY_LEASE 0
 #endif
+#ifndef RENEW_ABSENT
+#define RENEW_ABSENT 0
+#endif
 #ifdef TWICE
 #define EPOCHS 3
 #define LEASES 1
@@ -83,6 +88,7 @@
 // A version is a number of moves. The row holds the newest lease, or 0.
 byte epoch, published, publishedRow, leases;
 byte author;         // the epoch of the newest published commit, or EPOCHS for the gap
+byte publishedNote;  // one more than the timer of a committer that has not heard the mount, or 0
 byte publishedQuiet; // A quiet is one more than the version that it stands for, or 0 if there is none.
 
 typedef Committer {
@@ -93,7 +99,8 @@ typedef Committer {
 	byte recallSerial;    // that of the first notice with the recall
 	byte timer;           // the last poll that was sent before the timer was set
 	byte follows;         // the author at the takeover
-	bool recall, unknown, lapsed, waiting, cleared
+	byte note;            // that of the row
+	bool absent, recall, unknown, lapsed, waiting, cleared
 }
 Committer c[EPOCHS];
 #define C c[e]
@@ -139,7 +146,7 @@ inline forget() {
 
 inline erase(old) {
 	old.applied = 0; old.row = 0; old.quiet = 0; old.inherited = 0; old.lease = 0; old.serial = 0; old.granted = 0;
-	old.recallSerial = 0; old.timer = 0; old.follows = 0;
+	old.recallSerial = 0; old.timer = 0; old.follows = 0; old.note = 0; old.absent = false;
 	old.recall = false; old.unknown = false; old.lapsed = false; old.waiting = false; old.cleared = false
 }
 
@@ -156,27 +163,32 @@ end0:	if
 #endif
 		epoch = e; C.follows = author; C.applied = published; C.row = publishedRow; C.quiet = publishedQuiet; C.inherited = publishedQuiet;
 #ifndef NO_INHERIT
-		C.lease = C.row; C.unknown = C.row != 0; C.recall = C.unknown; C.timer = polls
+		C.lease = C.row; C.unknown = C.row != 0; C.recall = C.unknown;
+		C.absent = EPOCHS == 3 && C.unknown; C.note = publishedNote; C.timer = (C.note -> C.note - 1 : polls)
 #endif
 	}
 	fi;
 end:	do
-	:: d_step { epoch == e && (published != C.applied || publishedRow != C.row || publishedQuiet != C.quiet) ->
-		published = C.applied; publishedRow = C.row; publishedQuiet = C.quiet; author = e
+	:: d_step { epoch == e && (published != C.applied || publishedRow != C.row || publishedQuiet != C.quiet ||
+		publishedNote != C.note) ->
+		published = C.applied; publishedRow = C.row; publishedQuiet = C.quiet; publishedNote = C.note; author = e
 	}
+	:: d_step { C.absent && !C.lapsed -> C.note = C.timer + 1 }
+	:: d_step { polling && C.note && !C.lapsed -> C.absent = false; C.note = 0 }
 	:: d_step { SUBTREE && polling && C.lease != 0 && !C.lapsed && C.quiet <= C.applied -> C.quiet = C.applied + 1 }
 
 	:: d_step { ACTIVE && polling && C.lease == 0 && leases < LEASES -> leases++; C.lease = leases; C.row = leases; C.timer = polls; give() }
 
 	:: atomic { polling && !answered && C.lease != 0 && !C.lapsed &&
-		(EARLY_LEASE || publishedRow == C.lease) && (NO_CONFIRM || epoch == e) ->
+		(EARLY_LEASE || publishedRow == C.lease) && (NO_CONFIRM || epoch == e) &&
+		(RENEW_ABSENT || !C.note && !publishedNote) ->
 		if
 		:: C.recall && C.recallSerial != 0 && SENT(OBEYED) && C.recallSerial <= OBEYED ->
 			C.granted = (C.granted < C.recallSerial -> 0 : C.granted);
 			C.recall = false; C.recallSerial = 0; C.unknown = false
 		:: else
 		fi;
-		C.timer = polls; C.serial++;
+		C.timer = polls; C.serial++; C.absent = false;
 		answered = true; nLease = C.lease; nSerial = C.serial; nTerm = polls;
 		nRecall = C.recall && !(C.recallSerial != 0 && SENT(seen) && C.recallSerial <= seen);
 #ifdef RECALL_ONCE
@@ -200,7 +212,7 @@ end:	do
 		C.granted = 0
 #endif
 	}
-	:: d_step { C.lapsed -> C.row = 0; C.quiet = 0; C.inherited = 0; forget() }
+	:: d_step { C.lapsed -> C.row = 0; C.quiet = 0; C.inherited = 0; C.note = 0; C.absent = false; forget() }
 
 	// A move arrives, waits for its recall, and is applied. It must not have to wait a second time.
 	:: d_step { C.applied < MOVES && !C.waiting && (C.granted || UNKNOWN) ->

@@ -432,9 +432,13 @@ func (x *ClaimEdge) GetNode() string {
 
 // ReadLease lists a mount that may be answering lookups by itself, so that a new committer knows whom to wait for.
 type ReadLease struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Client        []byte                 `protobuf:"bytes,1,opt,name=client" json:"client,omitempty"`
-	Quiet         uint64                 `protobuf:"varint,2,opt,name=quiet" json:"quiet,omitempty"` // It holds no subtree that has changed after this version. With 0 it holds none.
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Client []byte                 `protobuf:"bytes,1,opt,name=client" json:"client,omitempty"`
+	Quiet  uint64                 `protobuf:"varint,2,opt,name=quiet" json:"quiet,omitempty"` // It holds no subtree that has changed after this version. With 0 it holds none.
+	// These replace client while no committer since some failover has heard from the mount. A lease is renewed only while
+	// its row has a client, so the wait for it goes on from one committer to the next.
+	AbsentClient  []byte `protobuf:"bytes,3,opt,name=absent_client,json=absentClient" json:"absent_client,omitempty"`
+	AbsentMs      uint32 `protobuf:"varint,4,opt,name=absent_ms,json=absentMs" json:"absent_ms,omitempty"` // So much of the term has passed.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -483,6 +487,20 @@ func (x *ReadLease) GetQuiet() uint64 {
 	return 0
 }
 
+func (x *ReadLease) GetAbsentClient() []byte {
+	if x != nil {
+		return x.AbsentClient
+	}
+	return nil
+}
+
+func (x *ReadLease) GetAbsentMs() uint32 {
+	if x != nil {
+		return x.AbsentMs
+	}
+	return 0
+}
+
 var File_internal_core_catalog_claims_proto protoreflect.FileDescriptor
 
 const file_internal_core_catalog_claims_proto_rawDesc = "" +
@@ -524,10 +542,12 @@ const file_internal_core_catalog_claims_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
 	"\x06claims\x18\x03 \x01(\rR\x06claims\"\x1f\n" +
 	"\tClaimEdge\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\tR\x04node\"9\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\"{\n" +
 	"\tReadLease\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\fR\x06client\x12\x14\n" +
-	"\x05quiet\x18\x02 \x01(\x04R\x05quietB;Z2github.com/coppicefs/coppice/internal/core/catalog\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
+	"\x05quiet\x18\x02 \x01(\x04R\x05quiet\x12#\n" +
+	"\rabsent_client\x18\x03 \x01(\fR\fabsentClient\x12\x1b\n" +
+	"\tabsent_ms\x18\x04 \x01(\rR\babsentMsB;Z2github.com/coppicefs/coppice/internal/core/catalog\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_internal_core_catalog_claims_proto_rawDescOnce sync.Once

@@ -19,6 +19,7 @@ package leases
 // See journal/a-failover-keeps-leases.md.
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -43,7 +44,8 @@ func (t *Table) Inherit(rows catalog.Catalog) {
 	defer t.mu.Unlock()
 	var quietest uint64
 	for row, err := range catalog.ReadLeases.Scan(rows, "") {
-		lease, client := catalog.Number(row.Key), string(row.Value.GetClient())
+		lease := catalog.Number(row.Key)
+		client := cmp.Or(string(row.Value.GetClient()), string(row.Value.GetAbsentClient()))
 		quiet := row.Value.GetQuiet()
 		quietest = max(quietest, quiet)
 		if err != nil {
@@ -56,6 +58,7 @@ func (t *Table) Inherit(rows catalog.Catalog) {
 			t.unknownSubtrees[h.orders[0]] = true
 		}
 		h.state, h.listed = live, true
+		h.inheritAbsence(row.Value)
 		t.unknown[h.orders[0]] = true
 		t.reachable = t.start
 	}

@@ -16,7 +16,6 @@ import (
 	"github.com/coppicefs/coppice/internal/engine/commit/committest"
 	"github.com/coppicefs/coppice/internal/engine/leases"
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
-	"github.com/coppicefs/coppice/internal/lab/known"
 	"github.com/coppicefs/coppice/internal/sdk/lease"
 )
 
@@ -315,6 +314,21 @@ var stories = map[string]func(*world){
 		if answer, _ := m.walk("/a"); !answer.Leased {
 			w.Errorf("it found %v", answer)
 		}
+	},
+	"a mount that comes late to one committer has its whole term under the next": func(w *world) {
+		m := w.holder("/a")
+		m.cut.Store(true)
+		w.failOver()
+		committest.Pass(3 * time.Second)
+		m.cut.Store(false)
+		committest.Pass(1500 * time.Millisecond)
+		if answer, _ := m.walk("/a"); !answer.Leased {
+			w.Errorf("it found %v", answer)
+		}
+		m.cut.Store(true)
+		w.failOver()
+		w.expectWait(3*time.Second, longest, op("mv /a /z"))
+		m.expectFresh("/a")
 	},
 	"a replaced committer renews nothing": func(w *world) {
 		m := w.holder("/a")
@@ -624,23 +638,23 @@ func TestASilentMountIsWaitedForOnce(t *testing.T) {
 	}
 }
 
-// Each epoch waits a whole term for a listed mount, which may hold any directory.
 func TestADeadMountLosesItsReadLeaseThroughRepeatedFailovers(t *testing.T) {
-	known.Bug(t)
-	simulate(t, fakestore.Calm(), func(w *world) {
-		w.holder("/a").cut.Store(true)
-		var moved atomic.Bool
-		w.failOver()
-		committest.Pass(promptly)
-		go func() { moved.Store(w.send(committest.WriteOf(op("mv /x /y"))).GetError() == nil) }()
-		for range 10 {
+	for _, apart := range []time.Duration{3 * time.Second, 400 * time.Millisecond} {
+		simulate(t, fakestore.Calm(), func(w *world) {
+			w.holder("/a").cut.Store(true)
+			var moved atomic.Bool
 			w.failOver()
-			committest.Pass(3 * time.Second)
-		}
-		if !moved.Load() {
-			t.Error("a mount that has been dead for 30 s still holds up the move of a directory")
-		}
-	})
+			committest.Pass(promptly)
+			go func() { moved.Store(w.send(committest.WriteOf(op("mv /x /y"))).GetError() == nil) }()
+			for range 9 * time.Second / apart {
+				w.failOver()
+				committest.Pass(apart)
+			}
+			if !moved.Load() {
+				t.Errorf("with failovers %v apart, a mount that has been dead for 9 s still holds up a move", apart)
+			}
+		})
+	}
 }
 
 func TestAMoveUnderThousandsOfHolders(t *testing.T) {

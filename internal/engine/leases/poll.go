@@ -77,6 +77,7 @@ func (t *Table) Poll(who string, req *api.Poll, done func(*api.Notice, *api.Erro
 		return
 	}
 
+	t.endAbsence(h)
 	for len(h.orders) > 0 && h.sent(req.GetSeen()) && h.orders[0].seenBy(req.GetSeen()) {
 		t.acknowledge(h, h.orders[0])
 		h.orders = h.orders[1:]

@@ -1,7 +1,10 @@
 package leases
 
 import (
+	"cmp"
 	"context"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -33,32 +36,38 @@ func (t *Table) keepRows(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		added, quiet, removed := t.takeUnlisted()
+		added, removed := t.takeUnlisted()
 		// A committer that is short of room still takes removals, so they go in a write of their own.
 		var listed sync.WaitGroup
-		listed.Go(func() { t.addRows(ctx, added, quiet) })
+		listed.Go(func() { t.addRows(ctx, added) })
 		t.removeRows(ctx, removed)
 		listed.Wait()
 	}
 }
 
-// takeUnlisted returns the holders whose rows are to be set, each with its quiet, and those whose rows are to go.
-func (t *Table) takeUnlisted() (added []*holder, quiet map[*holder]uint64, removed []*holder) {
+// takeUnlisted returns the rows that are to be set, and the holders whose rows are to go.
+func (t *Table) takeUnlisted() (added map[*holder]*catalog.ReadLease, removed []*holder) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	quiet = map[*holder]uint64{}
+	added = map[*holder]*catalog.ReadLease{}
 	for _, h := range t.unlisted.take() {
-		_, taken := quiet[h]
 		switch {
-		case taken:
 		case h.state != lapsed:
-			added = append(added, h)
-			quiet[h] = h.wantedQuiet
+			added[h] = h.row()
 		case t.holders[h.lease] != nil:
 			removed = append(removed, h)
 		}
 	}
-	return added, quiet, removed
+	return added, removed
+}
+
+// row returns what the catalog is to have.
+func (h *holder) row() *catalog.ReadLease {
+	if h.unheard {
+		passed := min(Term-time.Until(h.until), Term)
+		return &catalog.ReadLease{AbsentClient: []byte(h.client), AbsentMs: uint32(passed.Milliseconds()), Quiet: h.quiet}
+	}
+	return &catalog.ReadLease{Client: []byte(h.client), Quiet: h.wantedQuiet}
 }
 
 func (t *Table) commit(ctx context.Context, holders []*holder, change func(*holder) catalog.Change) error {
@@ -73,11 +82,11 @@ func (t *Table) commit(ctx context.Context, holders []*holder, change func(*hold
 }
 
 // addRows gives new holders their leases or, if the committer refuses, tells them that there are none.
-// It also raises the quiet of live ones.
-func (t *Table) addRows(ctx context.Context, holders []*holder, quiet map[*holder]uint64) {
+// It also rewrites the rows of others.
+func (t *Table) addRows(ctx context.Context, rows map[*holder]*catalog.ReadLease) {
+	holders := slices.SortedFunc(maps.Keys(rows), func(a, b *holder) int { return cmp.Compare(a.lease, b.lease) })
 	err := t.commit(ctx, holders, func(h *holder) catalog.Change {
-		row := &catalog.ReadLease{Client: []byte(h.client), Quiet: quiet[h]}
-		return catalog.ReadLeases.Set(catalog.Ascending(h.lease), row)
+		return catalog.ReadLeases.Set(catalog.Ascending(h.lease), rows[h])
 	})
 	if ctx.Err() != nil {
 		return
@@ -86,17 +95,19 @@ func (t *Table) addRows(ctx context.Context, holders []*holder, quiet map[*holde
 	defer t.mu.Unlock()
 	for _, h := range holders {
 		switch {
-		case err != nil && h.listed:
+		case err == nil:
+			h.quiet = rows[h].GetQuiet()
+			h.listedAbsent = len(rows[h].GetClient()) == 0
+		case h.listed:
 			h.wantedQuiet = h.quiet
-		case err != nil:
+		default:
 			t.lapse(h)
 			t.remove(h)
-		case h.state == listing:
+		}
+		if h.state == listing && !h.listedAbsent {
 			h.listed = true
 			h.state = live
 			t.release(h)
-		default:
-			h.quiet = quiet[h]
 		}
 	}
 }

@@ -106,7 +106,7 @@ type Table struct {
 	silence   silence
 }
 
-// state is where a lease is in its life. It only moves forward.
+// state is where a lease is in its life. It moves forward, but for a holder that comes back: see absence.go.
 type state int
 
 const (
@@ -121,7 +121,8 @@ type holder struct {
 	client string
 	who    *string // This is the name of its token, unless the lease is of an earlier epoch.
 	state  state
-	listed bool      // It has been live.
+	listed bool // It has been live.
+	absence
 	until  time.Time // By its own clock, the mount uses the lease no longer than this.
 	expiry *time.Timer
 
@@ -165,6 +166,7 @@ func New(cfg Config, version uint64) *Table {
 func (t *Table) Run(ctx context.Context) {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { t.keepRows(ctx) })
+	tasks.Go(func() { t.noteAbsences(ctx) })
 	tasks.Go(func() { t.answerPolls(ctx) })
 	tasks.Go(func() { t.timeQuestions(ctx) })
 	tasks.Wait()
