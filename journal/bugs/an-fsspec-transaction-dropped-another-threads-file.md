@@ -6,6 +6,18 @@
 
 **Cause.** In fsspec a transaction belongs to the object. The threads of pyarrow, zarr and dask must join it, and they make the same calls as an unrelated thread.
 
-**Fix.** None is known, so the bug is open. A transaction that fails now warns, and names what other threads had given it; the guide states the rule. To save those files would break the transaction for every pool, and to refuse them would break pyarrow. A thread's age does not tell the two apart, since pools outlive transactions.
+**Fix.** Membership follows the work: a thread that a member starts, a job that it gives to a pool, and a coroutine that it schedules. Any other thread's change fails with `EBUSY`.
+The first transaction of a process wraps `Thread.start` and the methods of the two standard thread pools for that.
 
-**Test.** `test_a_failed_transaction_names_what_other_threads_gave_it`. The scenario `an-fsspec-transaction-takes-another-threads-file` is marked as expected to fail.
+| option | verdict |
+|---|---|
+| Go by a thread's age. | Pools outlive transactions. |
+| Save a stranger's file by itself. | An older worker that the block feeds through a queue looks the same, and would publish a part of the transaction in silence. |
+| Have it wait for the transaction's end. | The block may be waiting for that thread. |
+| **Refuse it.** | Chosen. Both kinds of program are told. The price is that both used to work, if the transaction was committed. |
+
+A wrapper's `start_transaction` had called fsspec's own method on the tree's file system, which drops a transaction that is under way. It now calls ours.
+
+**Left.** A thread that `threading` has not started, as in pyarrow's `write_dataset`, does not show whose work it does. It joins, and a transaction that fails warns of its files.
+
+**Tests.** `test_a_transaction_takes_the_work_that_it_hands_on_and_no_other`, and `test_the_threads_of_libraries_join_a_transaction`. The scenario `an-fsspec-transaction-takes-a-native-threads-file` is marked as expected to fail.

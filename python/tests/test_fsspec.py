@@ -136,6 +136,21 @@ def test_a_transaction_is_one_version(tree: coppice.Client, top: str) -> None:
     assert tree.listdir(top) == ["a", "b", "d"]
 
 
+def test_the_threads_of_libraries_join_a_transaction(tree: coppice.Client, top: str) -> None:
+    fs = fsspec.filesystem("coppice")
+
+    def write(run: str) -> None:
+        pyarrow.dataset.write_dataset(pyarrow.table({"n": [1]}), f"{top}/{run}/arrow", format="parquet", filesystem=fs)
+        dask.array.ones(2, chunks=1).map_blocks(lambda x: fs.pipe(f"{top}/{run}/dask", b"") or x, dtype=float).compute()
+        zarr.create_array(fs.get_mapper(f"{top}/{run}/zarr"), shape=2, dtype="i4")[:] = 1
+
+    write("before")  # Their pools are older than the transaction.
+    with fs.transaction:
+        write("within")
+        assert tree.listdir(top) == ["before"]
+    assert tree.listdir(f"{top}/within") == ["arrow", "dask", "zarr"]
+
+
 def test_moves_and_the_guarded_delete(tree: coppice.Client, top: str) -> None:
     fs = fsspec.filesystem("coppice")
     fs.pipe({f"{top}/run/a.txt": b"a", f"{top}/run/b.txt": b"b"})

@@ -1,5 +1,6 @@
 """What the file system promises beyond fsspec's own suite. These tests need no library but fsspec."""
 
+import asyncio
 import errno
 import gc
 import gzip
@@ -15,7 +16,9 @@ import zipfile
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import chdir, nullcontext, suppress
+from multiprocessing.pool import ThreadPool
 from pathlib import Path
+from threading import Event, Thread
 from typing import Any
 from unittest import mock
 
@@ -226,6 +229,54 @@ def test_a_failed_transaction_names_what_other_threads_gave_it(fs: Any, top: str
     with pytest.warns(RuntimeWarning, match=r"1 changes by other threads.*/theirs"):
         fs.transaction.complete(commit=False)
     assert fs.ls(top) == []
+
+
+@pytest.mark.parametrize("commit", [True, False])
+@pytest.mark.filterwarnings("ignore:the transaction has failed")
+def test_a_transaction_takes_the_work_that_it_hands_on_and_no_other(fs: Any, top: str, commit: bool) -> None:
+    def write(name: str) -> None:
+        with fs.open(f"{top}/{name}", "w") as out:
+            out.write(name)
+
+    def unrelated() -> None:
+        begun.wait()
+        for change in (
+            lambda: write("stray"),
+            lambda: fs.mv([f"{top}/old", f"{top}/x"], [f"{top}/stray", f"{top}/y"]),
+            lambda: fsspec.filesystem("simplecache", fs=fs).open(f"{top}/stray", "wb"),
+            lambda: new_pool.submit(write, "stray").result(),
+            lambda: asyncio.run_coroutine_threadsafe(asyncio.to_thread(write, "stray"), loop).result(),
+        ):
+            with pytest.raises(OSError, match="another thread has a transaction"):
+                change()
+        early.close()
+
+    write("old")
+    begun, loop, early = Event(), asyncio.new_event_loop(), fs.open(f"{top}/early", "w")
+    looping = Thread(target=loop.run_forever, daemon=True)
+    looping.start()
+    with ThreadPoolExecutor(2) as old_pool, ThreadPoolExecutor(1) as new_pool, ThreadPool(1) as other_pool:
+        stranger = old_pool.submit(unrelated)
+        old_pool.submit(int).result()
+        fs.start_transaction()
+        try:
+            thread = Thread(target=write, args=["thread"])
+            thread.start()
+            thread.join()
+            old_pool.submit(write, "old pool").result()
+            new_pool.submit(write, "new pool").result()
+            other_pool.map(write, ["other pool"])
+            asyncio.run_coroutine_threadsafe(asyncio.to_thread(write, "coroutine"), loop).result()
+        finally:
+            begun.set()
+        stranger.result()
+        fs.transaction.complete(commit)
+        new_pool.submit(write, "later").result()
+    loop.call_soon_threadsafe(loop.stop)
+    looping.join()
+    loop.close()
+    joined = {"thread", "old pool", "new pool", "other pool", "coroutine"} if commit else set()
+    assert set(contents(fs, top)) == {"old", "early", "later"} | joined
 
 
 def test_a_name_is_no_pattern_if_something_has_it(fs: Any, top: str, tmp_path: Path) -> None:

@@ -149,7 +149,7 @@ def _begin_cached(local: Any, fs: Any, path: Any, fn: str, mode: str = "wb", *ar
     local.coppice_saver = os.getpid()  # Only this process may upload it to a tree.
     local.coppice_awaited = None
     if is_ours(local.fs) and (fs := innermost(local.fs))._intrans:
-        local.coppice_awaited = fs.transaction.changes._await_file(local.path)
+        local.coppice_awaited = fs._draft()._await_file(local.path)
 
 
 def _upload(local: Any) -> None:

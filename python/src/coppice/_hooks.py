@@ -102,11 +102,12 @@ def _open_member(archive: Any, path: Any, mode: str = "rb", *args: Any, **kwargs
 def _share_transactions(kind: Any) -> None:
     """Gives a wrapper the transaction of the tree beneath it. Its own would let changes through one by one."""
 
-    def shared(plain: Callable[[Any], Any]) -> Callable[[Any], Any]:
-        return lambda fs: plain(innermost(fs) if is_ours(fs) else fs)
+    def shared(plain: Callable[[Any], Any], ours: Callable[[Any], Any]) -> Callable[[Any], Any]:
+        return lambda fs: ours(innermost(fs)) if is_ours(fs) else plain(fs)
 
-    kind.transaction = property(shared(kind.transaction.fget))
-    kind.start_transaction, kind.end_transaction = shared(kind.start_transaction), shared(kind.end_transaction)
+    kind.transaction = property(shared(kind.transaction.fget, lambda fs: fs.transaction))
+    kind.start_transaction = shared(kind.start_transaction, lambda fs: fs.start_transaction())
+    kind.end_transaction = shared(kind.end_transaction, lambda fs: fs.end_transaction())
 
 
 def adapt_codecs() -> None:

@@ -29,6 +29,7 @@ from fsspec.utils import stringify_path
 from . import Client, Entry, Transaction, View, _hooks
 from ._anchors import Anchors
 from ._bridge import MAX_BODY
+from ._crew import Crew
 from ._draft import Batch, Draft, Origin, Outline, Preview
 from ._errors import ExpiredError, not_found
 from ._files import access, as_text
@@ -42,6 +43,10 @@ _THREADS = 32
 # One commit of a call takes so many steps, or steps whose paths have so many bytes. Both are well within its limits.
 _BATCH_STEPS = 1000
 _BATCH_BYTES = 512 << 10
+_OTHERS_TRANSACTION = (
+    "another thread has a transaction on this file system; to join it, start this thread or submit its job within "
+    "the block; to stay apart, give the transaction a file system of its own, with skip_instance_cache=True"
+)
 
 
 def _side_by_side(work: Callable[..., Any], jobs: Iterable[Iterable[Any]]) -> list[Any]:
@@ -114,6 +119,7 @@ class _Transaction(fsspec.transaction.Transaction):  # type: ignore[misc]
     def __init__(self, fs: "CoppiceFileSystem") -> None:
         super().__init__(fs)
         self.changes = Draft(fs.client._bridge, Outline(), fs._looks)
+        self.crew = Crew()
         self._entered = False
 
     def start(self) -> None:
@@ -121,6 +127,7 @@ class _Transaction(fsspec.transaction.Transaction):  # type: ignore[misc]
             raise ValueError("the file system is in a transaction already")
         self._entered = True
         self.changes.thread = threading.current_thread()
+        self.crew.gather()
         super().start()
 
     def __exit__(self, *raised: object) -> None:
@@ -129,6 +136,7 @@ class _Transaction(fsspec.transaction.Transaction):  # type: ignore[misc]
 
     def complete(self, commit: bool = True) -> None:
         self.fs._intrans, self.fs._transaction = False, None
+        self.crew.dismiss()
         try:
             if commit:
                 self.changes.commit()
@@ -144,8 +152,8 @@ class CoppiceFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
     """Takes the options of `coppice.Client`, and `at`, the version of paths that give none. It caches nothing.
 
     A call reads one version, and its steps take effect in order. In a transaction, reads show the committed tree,
-    while each change acts on what the changes before it have left. A transaction takes in all that any thread
-    changes through this object.
+    while each change acts on what the changes before it have left. A transaction takes in the changes of its
+    own thread, and of work that this hands to others. Until it ends, any other thread's change fails with EBUSY.
     """
 
     protocol = "coppice"
@@ -215,10 +223,21 @@ class CoppiceFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
                 return 0
         return version and max(version, self._looks.known(path, sweeping))
 
+    def _draft(self) -> Draft:
+        """Returns the transaction that is under way, if the caller works for that.
+
+        Another caller is refused. It may be a worker that the transaction feeds through a queue, so its change
+        cannot be made apart from the transaction either.
+        """
+        transaction: _Transaction | None = self._transaction
+        if transaction is None or not transaction.crew.has_caller():
+            raise OSError(errno.EBUSY, _OTHERS_TRANSACTION)
+        return transaction.changes
+
     def _target(self, path: str) -> tuple[Client | Transaction, str]:
         view, plain = self._locate(path)
         view._writer(path)  # It refuses any view but the client's own.
-        return self.transaction.changes if self._intrans else self.client, plain
+        return self._draft() if self._intrans else self.client, plain
 
     def _writable(self, path: str) -> str:
         return self._target(path)[1]
@@ -242,7 +261,7 @@ class CoppiceFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
     @contextmanager
     def _preview(self, one_version: bool) -> Iterator[tuple[Preview, Self]]:
         """Yields what a change is planned from, and a file system that shows it. One look need not fix a version."""
-        outline = self.transaction.changes.outline if self._intrans else Outline()
+        outline = self._draft().outline if self._intrans else Outline()
         with self._one_version() if one_version else nullcontext(self) as fs:
             preview = Preview(fs._view, outline)
             yield preview, fs._showing(preview)
@@ -256,12 +275,13 @@ class CoppiceFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
                     for paths in batch:
                         step(changes, *paths)
             return anchors
+        draft = self._draft()
         try:
             for paths in steps:
-                step(self.transaction.changes, *paths)
+                step(draft, *paths)
         except BaseException:
             if len(steps) > 1:
-                self.transaction.changes._spoil()
+                draft._spoil()
             raise
         return anchors
 
@@ -449,7 +469,7 @@ class CoppiceFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
 
     def rm_file(self, path: str) -> None:
         changes, plain = self._target(path)
-        own = self._intrans and self.transaction.changes.outline.find(plain).origin != Origin("", plain)
+        own = self._intrans and self._draft().outline.find(plain).origin != Origin("", plain)
         changes._change("remove", path=plain, listed=0 if own else self._listed_at(plain))
 
     def rm(self, path: Any, recursive: bool = False, maxdepth: int | None = None, force: bool = False) -> None:
