@@ -28,7 +28,7 @@ The mark is made at any close, since Linux does not say which is the last. It is
 | **Record the size of a displaced output that has holes. The survivor is unfinished while it is shorter.** | Chosen. It is one more record beside that for holes, and a replay takes both from the log. |
 
 A survivor that had closed becomes unfinished when the rank saves. A file that was put there in one piece is never marked.
-A small file stores short holes as zeros. So a part of up to 64 KiB that was saved before the emptying, and not written since, is not recognised. Nor is one whose mount dies with nothing saved.
+A small file stores short holes as zeros. So a part [that begins with a zero](bugs/a-first-ranks-small-part-passed-for-whole.md) counts as having one. A part whose mount dies with nothing saved is not recognised.
 
 A wrong guess: that a displaced save has all its writer's edits. The server takes out those that the home has, so every second save seemed to leave a gap. The short stories showed it at once.
 

@@ -11,6 +11,7 @@ package namespace
 
 import (
 	"cmp"
+	"strings"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/extent"
@@ -48,14 +49,18 @@ func (e *Entry) expectSize(size uint64) {
 }
 
 // sizeIfSparse returns the size of a file that has a hole among its first extents, and otherwise 0.
+// Short holes are stored as zeros, so a first byte that is zero counts too. Every rank's part but the first begins so.
 func (r Reader) sizeIfSparse(file *Entry) (uint64, error) {
 	const maxExtents = 64
+	if file.Form == Small && strings.HasPrefix(file.Data, "\x00") {
+		return file.Size, nil
+	}
 	if file.Form != Large {
 		return 0, nil
 	}
 	looked := 0
 	for x, err := range r.ExtentReader().Range(file.Extents(), 0, file.Size) {
-		if err != nil || x.Kind == extent.Hole {
+		if err != nil || x.Kind == extent.Hole || (looked == 0 && strings.HasPrefix(x.Data, "\x00")) {
 			return file.Size, err
 		}
 		looked++

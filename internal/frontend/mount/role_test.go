@@ -284,19 +284,27 @@ func (s story) trashResults() (results []string) {
 	return results
 }
 
-// A small file has no holes, so only a large part that was saved before the emptying shows that it is one.
 func TestTheFirstRankLacksAPartThatWasSavedBeforeItEmptiedTheFile(t *testing.T) {
 	firstRankLacksASavedPart(t, 70_000)
 }
 
 func TestTheFirstRankLacksASmallPartThatWasSavedBeforeItEmptiedTheFile(t *testing.T) {
-	known.Bug(t)
 	firstRankLacksASavedPart(t, 1)
 }
 
-func firstRankLacksASavedPart(t *testing.T, scale int) {
+func TestTheFirstRankLacksAPartThatHasOutgrownASmallFile(t *testing.T) {
+	firstRankLacksASavedPart(t, 4000, "a 2 "+strings.Repeat("A", 15), "a sync")
+}
+
+// A small file stores the gap after the header as zeros, which any binary file may have.
+func TestTheFirstRankLacksASmallPartThatHasItsHeaderToo(t *testing.T) {
+	known.Bug(t)
+	firstRankLacksASavedPart(t, 1, "a 0 H.A", "a sync")
+}
+
+func firstRankLacksASavedPart(t *testing.T, scale int, more ...string) {
 	s := story{rig: newRig(t), scale: scale, machines: map[string]mounted{}, files: map[string]*os.File{}}
-	for step := range strings.SplitSeq("a trunc; a 1 A; a sync; b trunc; b 0 B", "; ") {
+	for _, step := range slices.Concat([]string{"a trunc", "a 1 A", "a sync"}, more, []string{"b trunc", "b 0 B"}) {
 		s.ok(s.do(strings.Fields(step)))
 	}
 	s.fails(s.files["b"].Close(), syscall.EIO)
