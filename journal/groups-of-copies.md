@@ -25,6 +25,8 @@ There `cp -p secret new` makes the calls of a program that reads the secret and 
 |---|---|
 | All, once the task has read another group's restricted file. | Rejected by argument: a pipeline that reads a core facility's data would make only private results. |
 | All that have the mode of such a file. | Likewise, since under `umask 007` every file has 660. |
-| Those with the time of such a file, or the mode of one that has lost its name. | **Chosen.** It covers `cp -p`, `rsync -a`, `tar`, `gzip` and editors. A copy that is then edited under a new name is missed, and so is one from outside the tree. |
+| Those with the time of such a file, or the mode of one that has lost its name. | **Chosen.** It covers `cp -p`, `rsync -a`, `tar`, `gzip` and editors. A copy that is then edited under a new name was missed, and so is one from outside the tree. |
+| Also those with such a file's time as their time of access. | **Added later.** `cp -p` copies that too, and neither a write nor a read through the overlay changes it. A copy by `rsync` or `tar` that is then edited, and one that `sed -i` rewrites, are still missed. |
+| Also those with any time from before the task, for sources outside the tree. | Rejected by argument: under `umask 007`, all that `tar`, `unzip` and `wget` bring would be private. |
 
 A file that takes another's name and mode keeps that one's group, unless the task has read a third group's file of that mode. That answers the objection in [no-origins.md](no-origins.md) to keeping it.

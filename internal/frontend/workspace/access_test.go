@@ -175,6 +175,11 @@ func TestAUsersTaskOpensNoFileToASetgidDirectorysGroup(t *testing.T) {
 		"cp -p secret notes":                         "/run/notes=600:0:6",
 		"cp -p secret tmp; mv tmp notes":             "/run/notes=600",
 		"cp -p secret tmp; echo >>tmp; mv tmp other": "/run/other=600",
+		"cp -p secret copy; echo >>copy; cat copy":   "/run/copy=600",
+		"cp -p secret notes; echo >>notes":           "/run/notes=600:0:6",
+		"cp -rp clinic copy; echo 1 >copy/new":       "/run/copy=2700",
+		"cat secret other >>notes":                   "/run/notes=660:0:6",
+		"cp -p notes copy; cat secret >>copy":        "/run/copy=660:1000:6",
 		"cp -rp clinic copy":                         "/run/copy=2700",
 		"mkdir x; tar -c secret clinic | tar -xC x":  "/run/x=2770:1000:6 /run/x/secret=600 /run/x/clinic=2700",
 		"wc secret >report; ls -R >list; mkdir out":  "/run/report=660:1000:6 /run/list=660:1000:6 /run/out=2770:1000:6",
@@ -192,18 +197,25 @@ func TestAUsersTaskOpensNoFileToASetgidDirectorysGroup(t *testing.T) {
 func TestKeptWorkKnowsWhatItsTaskHasRead(t *testing.T) {
 	r := newRig(t)
 	r.startProject()
-	r.start("umask 007; cp -p secret copy; echo 1 >new; "+pause, job{Unprivileged: true}).paused().kill()
+	r.start("umask 007; cp -p secret copy; cp -rp clinic dir; echo 1 | tee new >dir/new; "+pause, job{Unprivileged: true}).paused().kill()
 	_, err := r.publish(r.kept(Killed), Again{})
 	r.ok(err)
-	r.allows("/run/copy=600 /run/new=660")
+	r.allows("/run/copy=600 /run/new=660 /run/dir=2700")
 }
 
-// It makes the calls of a program that reads the secret, and writes a report.
 func TestAnEditedCopyInAUsersTaskIsNotOpenedToASetgidDirectorysGroup(t *testing.T) {
-	known.Bug(t)
 	r := newRig(t)
 	r.startProject()
 	r.start("cp -p secret copy; echo more >>copy", job{Unprivileged: true}).exits(0)
+	r.allows("/run/copy=600")
+}
+
+// It leaves the files of a program that reads the secret, and writes a report.
+func TestARewrittenCopyInAUsersTaskIsNotOpenedToASetgidDirectorysGroup(t *testing.T) {
+	known.Bug(t)
+	r := newRig(t)
+	r.startProject()
+	r.start("cp -p secret copy; sed -i s/a/b/ copy", job{Unprivileged: true}).exits(0)
 	r.allows("/run/copy=600")
 }
 

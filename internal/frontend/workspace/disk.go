@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -82,7 +81,7 @@ func (w *work) syncLayer() {
 	var damaged atomic.Bool
 	var syncing errgroup.Group
 	syncing.SetLimit(64)
-	err := filepath.WalkDir(w.upper(), func(path string, entry fs.DirEntry, err error) error {
+	err := fs.WalkDir(layerFS{}, w.upper(), func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && (entry.IsDir() || entry.Type().IsRegular()) {
 			syncing.Go(func() error {
 				err := syncPath(path)

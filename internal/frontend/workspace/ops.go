@@ -89,7 +89,7 @@ func (w *work) create(n *node, base *api.Ref, path string, replace bool) ([]*api
 			ops = append(ops, &api.Op{Base: base, Op: &api.Op_Patch{Patch: patch}})
 		}
 	case n.is(unix.S_IFREG):
-		data, err := os.ReadFile(w.upper() + n.path)
+		data, err := layerFS{}.ReadFile(w.upper() + n.path)
 		if err != nil {
 			return nil, err
 		}

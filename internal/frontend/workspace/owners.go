@@ -215,7 +215,9 @@ func (o *owning) restoreExisting(dir, n *node, existed *api.Entry, passes inheri
 	}
 	copiedOver := n.rewrites() && sameEntry(existed, n.former) && n.mtime != n.former.GetMtimeNs() ||
 		before.GetKind() == api.Kind_FILE && n.mtime != before.GetMtimeNs()
-	if copiedOver && hasOthers(o.read.byTime[n.mtime], append(slices.Clone(within), n.access().gid)) {
+	known := append(slices.Clone(within), n.access().gid)
+	editedSince := n.atime != cmp.Or(before, n.former).GetMtimeNs() && hasOthers(o.read.byTime[n.atime], known)
+	if copiedOver && (editedSince || hasOthers(o.read.byTime[n.mtime], known)) {
 		n.mode = localmode.InOtherGroup(n.mode)
 	}
 }

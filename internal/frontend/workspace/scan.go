@@ -35,6 +35,7 @@ type node struct {
 	rdev     uint64
 	size     int64
 	mtime    int64
+	atime    int64
 	xattrs   map[string]string
 	children []*node
 
@@ -162,7 +163,7 @@ func (w *work) readNode(path, name, dirOrigin string) (*node, error) {
 	n := &node{
 		path: path, mode: localmode.WithoutACL(s.Mode, []byte(xattrs[localmode.ACLXattr])),
 		uid: s.Uid, gid: s.Gid, rdev: s.Rdev, size: s.Size,
-		mtime: api.Nanoseconds(time.Unix(s.Mtim.Unix())), xattrs: xattrs,
+		mtime: api.Nanoseconds(time.Unix(s.Mtim.Unix())), atime: api.Nanoseconds(time.Unix(s.Atim.Unix())), xattrs: xattrs,
 	}
 	if dirOrigin != "" {
 		n.slot = api.Join(dirOrigin, name)
@@ -244,7 +245,7 @@ func (w *work) isOnlyCopied(n *node) bool {
 }
 
 func (t *task) readChildren(dir *node) error {
-	entries, err := os.ReadDir(t.upper() + dir.path)
+	entries, err := layerFS{}.ReadDir(t.upper() + dir.path)
 	if err != nil {
 		return err
 	}

@@ -4,7 +4,8 @@ package workspace
 
 // On a mount, cp -p, gzip, rsync -a and sed -i give their new file the group of its source. In a user namespace they
 // cannot, and copy only the mode. So the supervisor notes the group of all that the command reads, and takes a new
-// entry for a copy if it has the time of such a source, or the mode of one that has lost its name.
+// entry for a copy if it has the time of such a source, or the mode of one that has lost its name. Cp -p copies the
+// time of access too, which a mount shows as that of the last change. That one outlasts an edit of the copy.
 
 import (
 	"bytes"
@@ -115,7 +116,7 @@ func hasOthers(groups, known []uint32) bool {
 
 // hasTimeOfOthers reports whether a node has the time of a source that is of none of some groups.
 func (all *sources) hasTimeOfOthers(n *node, known []uint32) bool {
-	return all.unknown || hasOthers(all.byTime[n.mtime], known)
+	return all.unknown || hasOthers(all.byTime[n.mtime], known) || hasOthers(all.byTime[n.atime], known)
 }
 
 // isCopyOfOthers reports whether a new node counts as the copy of a source that is of none of some groups.

@@ -21,7 +21,7 @@ func (w *work) hideStubs() {
 	if w.Unprivileged || os.Mkdir(w.stubs(), 0o700) != nil { // If that exists, they are hidden already.
 		return
 	}
-	_ = filepath.WalkDir(w.upper(), func(path string, entry fs.DirEntry, err error) error {
+	_ = fs.WalkDir(layerFS{}, w.upper(), func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || !entry.Type().IsRegular() {
 			return nil
 		}

@@ -45,7 +45,7 @@ func (n *node) hasMetadataOf(e *api.Entry) bool { return proto.Size(n.changesTo(
 // hasFormerBytes compares every byte, since a store through a mapping need not change a file's time.
 // A file that cannot be compared counts as changed.
 func (t *task) hasFormerBytes(ctx context.Context, n *node) bool {
-	ours, err := os.Open(t.upper() + n.path)
+	ours, err := openInLayer(t.upper()+n.path, os.O_RDONLY)
 	if err != nil {
 		return false
 	}

@@ -9,7 +9,6 @@ import (
 	"errors"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"sync"
 	"syscall"
 	"time"
@@ -95,7 +94,7 @@ func (u *uploader) edit(path string, offset, size int64) (*api.Edit, error) {
 		return nil, err
 	}
 	defer u.memory.Release(max(size, leastBytes))
-	file, err := os.OpenFile(path, os.O_RDONLY|syscall.O_NOFOLLOW|syscall.O_NONBLOCK, 0) // It may be a FIFO by now.
+	file, err := openInLayer(path, os.O_RDONLY|syscall.O_NOFOLLOW|syscall.O_NONBLOCK) // It may be a FIFO by now.
 	if err != nil {
 		return nil, err
 	}
@@ -156,7 +155,7 @@ func (u *uploader) follow(ctx context.Context, w *work) {
 // growingFiles returns the files that take up a chunk or more. A metacopy takes no room.
 func growingFiles(ctx context.Context, w *work) map[string]*syscall.Stat_t {
 	files := map[string]*syscall.Stat_t{}
-	_ = filepath.WalkDir(w.upper(), func(path string, entry fs.DirEntry, err error) error {
+	_ = fs.WalkDir(layerFS{}, w.upper(), func(path string, entry fs.DirEntry, err error) error {
 		var s syscall.Stat_t
 		if err == nil && entry.Type().IsRegular() && syscall.Lstat(path, &s) == nil && s.Blocks*512 >= chunkSize {
 			files[path] = &s

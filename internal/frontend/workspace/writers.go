@@ -244,7 +244,7 @@ func (ws *writers) cutPaths() (paths []string) {
 	if len(ws.cut)+len(ws.unseen) == 0 {
 		return nil
 	}
-	_ = filepath.WalkDir(ws.layer, func(path string, entry fs.DirEntry, _ error) error {
+	_ = fs.WalkDir(layerFS{}, ws.layer, func(path string, entry fs.DirEntry, _ error) error {
 		file, ctime, err := identify(path, unix.AT_SYMLINK_NOFOLLOW)
 		unseen := slices.ContainsFunc(ws.unseen, func(s span) bool { return ctime >= s.from && file.born <= s.to })
 		cut := unseen || ws.cut[file]
