@@ -671,11 +671,12 @@ type Stat struct {
 	LastBody      bool       `protobuf:"varint,12,opt,name=last_body,json=lastBody" json:"last_body,omitempty"` // send the last path's body too, if it is stored inline, and is finished or of up to 4 KiB
 	Base          *Ref       `protobuf:"bytes,13,opt,name=base" json:"base,omitempty"`                          // what all the paths start from; unset for the root
 	ReadLease     *ReadLease `protobuf:"bytes,14,opt,name=read_lease,json=readLease" json:"read_lease,omitempty"`
-	AsIs          bool       `protobuf:"varint,15,opt,name=as_is,json=asIs" json:"as_is,omitempty"`  // Do not first ask the mounts that are writing a file whether they have closed it.
-	Shallow       bool       `protobuf:"varint,25,opt,name=shallow" json:"shallow,omitempty"`        // Ask them only about the files that are named, and not about those beneath a directory.
-	Dating        bool       `protobuf:"varint,60,opt,name=dating" json:"dating,omitempty"`          // Tell Stats.dated_from and dated_ms too.
-	Directories   []string   `protobuf:"bytes,61,rep,name=directories" json:"directories,omitempty"` // Tell of these full paths too, in Stats.directories; up to MaxDirectories.
-	Nearby        bool       `protobuf:"varint,62,opt,name=nearby" json:"nearby,omitempty"`          // If the last path is a directory, add it to those, and a few whole levels of directories beneath it.
+	AsIs          bool       `protobuf:"varint,15,opt,name=as_is,json=asIs" json:"as_is,omitempty"`                      // Do not first ask the mounts that are writing a file whether they have closed it.
+	Shallow       bool       `protobuf:"varint,25,opt,name=shallow" json:"shallow,omitempty"`                            // Ask them only about the files that are named, and not about those beneath a directory.
+	Dating        bool       `protobuf:"varint,60,opt,name=dating" json:"dating,omitempty"`                              // Tell Stats.dated_from and dated_ms too.
+	Directories   []string   `protobuf:"bytes,61,rep,name=directories" json:"directories,omitempty"`                     // Tell of these full paths too, in Stats.directories; up to MaxDirectories.
+	Nearby        bool       `protobuf:"varint,62,opt,name=nearby" json:"nearby,omitempty"`                              // If the last path is a directory, add it to those, and a few whole levels of directories beneath it.
+	LinkSources   bool       `protobuf:"varint,70,opt,name=link_sources,json=linkSources" json:"link_sources,omitempty"` // Tell each entry's Found.unlinked too.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -790,6 +791,13 @@ func (x *Stat) GetDirectories() []string {
 func (x *Stat) GetNearby() bool {
 	if x != nil {
 		return x.Nearby
+	}
+	return false
+}
+
+func (x *Stat) GetLinkSources() bool {
+	if x != nil {
+		return x.LinkSources
 	}
 	return false
 }
@@ -910,6 +918,7 @@ type Found struct {
 	Allowance     *Allowance             `protobuf:"bytes,10,opt,name=allowance" json:"allowance,omitempty"`                           // if it was asked for; also for a path that leads nowhere
 	Body          *Content               `protobuf:"bytes,12,opt,name=body" json:"body,omitempty"`                                     // if it was asked for, and the caller may read it; only its data is set
 	Path          string                 `protobuf:"bytes,13,opt,name=path" json:"path,omitempty"`                                     // with a base: the full path at this version, also if it leads nowhere
+	Unlinked      bool                   `protobuf:"varint,70,opt,name=unlinked" json:"unlinked,omitempty"`                            // if it was asked for: the entry has no LinkAttr, or the source that this names is gone
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -991,6 +1000,13 @@ func (x *Found) GetPath() string {
 		return x.Path
 	}
 	return ""
+}
+
+func (x *Found) GetUnlinked() bool {
+	if x != nil {
+		return x.Unlinked
+	}
+	return false
 }
 
 // Allowance is what the caller could write at a path, so that it can refuse at once what a commit would refuse later.
@@ -2611,7 +2627,7 @@ const file_api_tree_proto_rawDesc = "" +
 	"\n" +
 	"lock_state\x18\b \x01(\v2\x12.coppice.LockStateH\x00R\tlockStateB\n" +
 	"\n" +
-	"\bresponse\"\xe9\x02\n" +
+	"\bresponse\"\x8c\x03\n" +
 	"\x04Stat\x12\x14\n" +
 	"\x05paths\x18\x01 \x03(\tR\x05paths\x12\x1b\n" +
 	"\x02at\x18\x02 \x01(\v2\v.coppice.AtR\x02at\x12\x1e\n" +
@@ -2627,7 +2643,8 @@ const file_api_tree_proto_rawDesc = "" +
 	"\ashallow\x18\x19 \x01(\bR\ashallow\x12\x16\n" +
 	"\x06dating\x18< \x01(\bR\x06dating\x12 \n" +
 	"\vdirectories\x18= \x03(\tR\vdirectories\x12\x16\n" +
-	"\x06nearby\x18> \x01(\bR\x06nearby\"\xf9\x01\n" +
+	"\x06nearby\x18> \x01(\bR\x06nearby\x12!\n" +
+	"\flink_sources\x18F \x01(\bR\vlinkSources\"\xf9\x01\n" +
 	"\x05Stats\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12$\n" +
 	"\x05found\x18\x02 \x03(\v2\x0e.coppice.FoundR\x05found\x12\x13\n" +
@@ -2637,7 +2654,7 @@ const file_api_tree_proto_rawDesc = "" +
 	"dated_from\x18< \x01(\x04R\tdatedFrom\x12\x19\n" +
 	"\bdated_ms\x18= \x01(\x03R\adatedMs\x120\n" +
 	"\vdirectories\x18> \x03(\v2\x0e.coppice.FoundR\vdirectories\x12\x17\n" +
-	"\atime_ms\x18? \x01(\x03R\x06timeMs\"\x86\x02\n" +
+	"\atime_ms\x18? \x01(\x03R\x06timeMs\"\xa2\x02\n" +
 	"\x05Found\x12$\n" +
 	"\x05entry\x18\x01 \x01(\v2\x0e.coppice.EntryR\x05entry\x12$\n" +
 	"\x05error\x18\x02 \x01(\v2\x0e.coppice.ErrorR\x05error\x12 \n" +
@@ -2647,7 +2664,8 @@ const file_api_tree_proto_rawDesc = "" +
 	"\tallowance\x18\n" +
 	" \x01(\v2\x12.coppice.AllowanceR\tallowance\x12$\n" +
 	"\x04body\x18\f \x01(\v2\x10.coppice.ContentR\x04body\x12\x12\n" +
-	"\x04path\x18\r \x01(\tR\x04path\"i\n" +
+	"\x04path\x18\r \x01(\tR\x04path\x12\x1a\n" +
+	"\bunlinked\x18F \x01(\bR\bunlinked\"i\n" +
 	"\tAllowance\x12\x14\n" +
 	"\x05write\x18\x01 \x01(\bR\x05write\x12\x16\n" +
 	"\x06delete\x18\x02 \x01(\bR\x06delete\x12\x14\n" +

@@ -206,6 +206,12 @@ func (c *call) stat(req *api.Stat) {
 					return err
 				}
 			}
+			if refusal == nil && req.GetLinkSources() && c.session.pass.MayRead(path) {
+				stats.Found[i].Unlinked, err = c.session.tree.isUnlinked(v, found.Entry)
+				if err != nil {
+					return err
+				}
+			}
 			if req.GetBase() != nil {
 				stats.Found[i].Path = path
 			}

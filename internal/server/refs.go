@@ -67,6 +67,29 @@ func (t *core) fullPaths(
 	return start, full, located
 }
 
+// isUnlinked reports whether an entry is no link, or its source has left the tree, or left its path before the history
+// begins. Anybody can forge the mark, so this tells no more than a read with the source as its base would.
+func (t *core) isUnlinked(v view, e *namespace.Entry) (bool, error) {
+	mark := e.LinkMark()
+	source := api.LinkSource(mark)
+	if source == nil {
+		return mark == nil, nil
+	}
+	_, _, err := t.fullPaths(v, source, plan.Read|plan.Pass, "/")
+	refusal, refused := errors.AsType[*api.Error](err)
+	if !refused {
+		return false, err
+	}
+	switch code := refusal.GetCode(); code {
+	case api.Code_STALE, api.Code_EXPIRED:
+		return true, nil
+	case api.Code_DENIED, api.Code_INVALID:
+		return false, nil
+	default:
+		return false, api.Errorf(code, "", "the source of a link cannot be looked up") // The refusal may have its path.
+	}
+}
+
 // awaitFullPath is fullPaths, for the one path that is read by a call that has a goroutine of its own.
 func (t *core) awaitFullPath(ctx context.Context, v *commitlog.Version, base *api.Ref, path string) (string, error) {
 	if base == nil {

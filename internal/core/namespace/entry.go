@@ -149,8 +149,14 @@ func (e *Entry) SetCtime(timeMs int64) { e.ctime = timeMs * 1e6 }
 func (e *Entry) Describe(name string) *api.Entry {
 	out := e.describeBare(name)
 	out.Attrs = decodeAttrs(e.extra().Attrs)
+	if _, linked := out.Attrs[api.LinkAttr]; linked {
+		out.Attrs[api.LinkAttr] = []byte(api.BareLinkMark)
+	}
 	return out
 }
+
+// LinkMark returns the api.LinkAttr of e as it is stored, which is not for clients.
+func (e *Entry) LinkMark() []byte { return decodeAttrs(e.extra().Attrs)[api.LinkAttr] }
 
 // describeBare is Describe without the attributes.
 func (e *Entry) describeBare(name string) *api.Entry {

@@ -50,6 +50,9 @@ func (f Found) AppendDescribed(b []byte, name string) []byte {
 	in := codec.NewReader(attrs)
 	for range in.Count(2) {
 		key, value := in.Text(), in.Text()
+		if key == api.LinkAttr {
+			value = api.BareLinkMark
+		}
 		size := 2*protowire.SizeTag(valueField) + protowire.SizeBytes(len(key)) + protowire.SizeBytes(len(value))
 		b = protowire.AppendVarint(protowire.AppendTag(b, attrsField, protowire.BytesType), uint64(size))
 		b = protowire.AppendString(protowire.AppendTag(b, keyField, protowire.BytesType), key)

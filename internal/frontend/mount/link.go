@@ -14,15 +14,13 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/sdk/conn"
+	"github.com/coppicefs/coppice/internal/sdk/lease"
 )
 
 const (
-	// linkAttr marks a clone that link(2) made, and has the Ref of its source in linkFormat.
-	// It is "1" if that would take more than maxLinkAttr bytes.
-	linkAttr    = "posix.link"
-	linkFormat  = "%x %d %q"
+	// maxLinkAttr bounds api.LinkAttr. A longer one names no source.
 	maxLinkAttr = 1024
-	// linkIDAttr has the id of that clone, in hexadecimal. A copy of the clone has both attributes, but another id.
+	// linkIDAttr has the id of a clone that has api.LinkAttr, in hexadecimal. A copy has both attributes, but another id.
 	linkIDAttr = "posix.link.id"
 )
 
@@ -89,11 +87,11 @@ func linkOps(source nodeState, dir *api.Ref, name string) []*api.Op {
 	if !source.attrs.isFile() {
 		return ops
 	}
-	mark := fmt.Appendf(nil, linkFormat, ref.Id, ref.Version, ref.Path)
+	mark := api.LinkMark(ref)
 	if len(mark) > min(maxLinkAttr, maxXattrs-source.attrs.xattrs.storedSize()) {
-		mark = []byte("1")
+		mark = []byte(api.BareLinkMark)
 	}
-	marked := &api.Metadata{Attrs: map[string][]byte{linkAttr: mark}}
+	marked := &api.Metadata{Attrs: map[string][]byte{api.LinkAttr: mark}}
 	update := &api.Update{Path: "/" + name, Metadata: marked, IdAttr: linkIDAttr}
 	return append(ops, &api.Op{Base: dir, Op: &api.Op_Update{Update: update}})
 }
@@ -116,23 +114,21 @@ func (f *openFiles) finishClones(ctx context.Context, file *openFile) {
 // through a hard link. Once that is gone, as after publishing by link and unlink, the clone is a file like any other.
 func (f *fileCalls) permitClone(ctx context.Context, n *node) error {
 	at := f.table.stateOf(n).at
-	mark, marked := at.GetAttrs()[linkAttr]
+	_, marked := at.GetAttrs()[api.LinkAttr]
 	id, hasID := at.GetAttrs()[linkIDAttr]
 	if !marked || (hasID && string(id) != hex.EncodeToString(at.GetId())) {
 		return nil
 	}
-	source := &api.Ref{}
-	if _, err := fmt.Sscanf(string(mark), linkFormat, &source.Id, &source.Version, &source.Path); err != nil {
-		return syscall.EPERM
-	}
-	exists, err := f.names.mayExist(ctx, source)
+	answer, err := f.names.find(ctx, n, "", func(ctx context.Context, link *api.Ref, _ string) (lease.Answer, error) {
+		return f.askServer(ctx, &api.Stat{Base: link, Paths: []string{"/"}, AsIs: true, LinkSources: true})
+	})
 	if err != nil {
 		return err
 	}
-	if exists {
+	if !answer.Found.GetUnlinked() {
 		return syscall.EPERM
 	}
-	return f.names.update(ctx, n, &api.Metadata{Attrs: map[string][]byte{linkAttr: nil, linkIDAttr: nil}}, func(*attrs) {})
+	return f.names.update(ctx, n, &api.Metadata{Attrs: map[string][]byte{api.LinkAttr: nil, linkIDAttr: nil}}, func(*attrs) {})
 }
 
 // checkClones fails if a file has lost its name, and its program may take a link for all that it has written.

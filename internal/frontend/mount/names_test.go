@@ -17,7 +17,6 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
-	"github.com/coppicefs/coppice/internal/lab/known"
 )
 
 func TestLookupsAreNotStale(t *testing.T) {
@@ -185,7 +184,6 @@ func TestACopyOfALinkCanBeWritten(t *testing.T) {
 
 // The link's readers may have no right to see the directory of its source.
 func TestALinkDoesNotTellThePathOfItsSource(t *testing.T) {
-	known.Bug(t)
 	r := newRig(t)
 	m := r.mount(Config{})
 	r.ok(os.Mkdir(m.at("patients"), 0o700))
@@ -193,9 +191,12 @@ func TestALinkDoesNotTellThePathOfItsSource(t *testing.T) {
 	r.ok(os.Link(m.at("patients/f"), m.at("public")))
 	link, err := r.other.Stat(t.Context(), "/public")
 	r.ok(err)
-	for name, value := range link.GetAttrs() {
-		if strings.Contains(string(value), "patients") {
-			t.Errorf("its attribute %s is %s", name, value)
+	move := &api.Op{Op: &api.Op_Move{Move: &api.Move{From: "/public", To: "/moved"}}}
+	moved, err := r.other.Internal().Conn.Describe(t.Context(), move)
+	r.ok(err)
+	for _, seen := range []*api.Entry{link.Entry, moved.GetEntry()} {
+		if got := string(seen.GetAttrs()[api.LinkAttr]); got != api.BareLinkMark || strings.Contains(seen.String(), "patients") {
+			t.Errorf("its readers see %v", seen)
 		}
 	}
 }
