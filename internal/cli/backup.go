@@ -14,8 +14,10 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/maintenance/backup"
 	"github.com/coppicefs/coppice/internal/maintenance/recovery"
+	"github.com/coppicefs/coppice/internal/register"
 	"github.com/coppicefs/coppice/internal/server"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
@@ -365,21 +367,23 @@ func (f *restoreFlags) run(ctx context.Context, p *printer, url string) error {
 			return nil
 		}
 	}
-	m, root, err := copier.RestoreKept(ctx, m, f.id == "" && begun == nil)
+	copier.Begun = begun != nil
+	copier.Start = func(ctx context.Context, root commitlog.Root) error {
+		root.Store = location
+		ctx, cancel := context.WithTimeout(ctx, f.timeout)
+		defer cancel()
+		err := server.InitAt(ctx, dial, f.members, *cmp.Or(begun, &root))
+		if errors.Is(err, register.ErrExists) {
+			return errNotBlank
+		}
+		return err
+	}
+	m, _, err = copier.RestoreKept(ctx, m, f.id == "" && begun == nil)
 	if errors.Is(err, api.Code_EXPIRED) {
 		return hintedError{err, "another backup needs another place; without --id, a restore goes on with the newest complete one"}
 	}
 	if err != nil {
 		return hint(midway(err), api.Code_CORRUPT, "--accept-loss restores the rest of this backup; another --id needs another place")
-	}
-	root.Store = location
-	if begun != nil {
-		root = *begun
-	}
-	ctx, cancel := context.WithTimeout(ctx, f.timeout)
-	defer cancel()
-	if err := server.InitAt(ctx, dial, f.members, root); err != nil {
-		return midway(err)
 	}
 	p.printCopy(m, copier)
 	if keys != nil {

@@ -336,6 +336,63 @@ func TestARestoreNeverHarmsOneThatWasOnlySlow(t *testing.T) {
 	}
 }
 
+// The first is paused after its last look at the store, and the second has made its own when one of them reaches the servers.
+func TestTheServersDecideBetweenTwoRestores(t *testing.T) {
+	for _, story := range []string{"the first wins", "the first wins with the same backup", "the second is cut short, and run again"} {
+		t.Run(story, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				w, vault, store := start(t, hostile(), commitlog.NewRoot()), hostile(), hostile()
+				w.fill("/a")
+				m, _, err := w.take(vault)
+				w.must(err)
+				paths := w.Paths()
+				_, first, err := backup.NewCopier(vault, store).RestoreKept(t.Context(), m, true)
+				w.must(err)
+				sameBackup := story == "the first wins with the same backup"
+				if !sameBackup {
+					w.fill("/b")
+					Checkpoint()
+					m, _, err = w.take(vault)
+					w.must(err)
+				}
+				Pass(time.Minute)
+
+				var second commitlog.Root
+				copier, answer := backup.NewCopier(vault, store), api.Code_EXISTS
+				if story == "the second is cut short, and run again" {
+					answer = api.Code_UNKNOWN
+				}
+				copier.Start = func(_ context.Context, root commitlog.Root) error {
+					second = root
+					return api.Errorf(answer, "", "so say the servers")
+				}
+				if _, _, err := copier.RestoreKept(t.Context(), m, true); !errors.Is(err, answer) {
+					t.Fatalf("the second restore gives %v", err)
+				}
+				winner, loser := first, second
+				if answer == api.Code_UNKNOWN {
+					again := backup.NewCopier(vault, store)
+					again.Begun = true
+					_, _, err := again.RestoreKept(t.Context(), m, false)
+					w.must(err)
+					winner, loser, paths = second, first, w.Paths()
+				}
+				Pass(time.Minute)
+				marker := func(root commitlog.Root) string {
+					return backup.RestoredMarker(root.Tree, root.Head.Epoch.Nonce^root.Head.Number)
+				}
+				if !has(t, store, winner.Tree.Pack(winner.Head.Pack())) || !has(t, store, marker(winner)) {
+					t.Fatal("the tree's first commit or its marker is gone")
+				}
+				if !sameBackup && has(t, store, marker(loser)) {
+					t.Error("the loser's marker is left")
+				}
+				start(t, store, winner).wantSound(paths)
+			})
+		})
+	}
+}
+
 func TestAFollowerThatStartsInAFullPlacePrunesIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w, vault := start(t, hostile(), commitlog.NewRoot()), hostile()

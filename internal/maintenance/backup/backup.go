@@ -227,7 +227,7 @@ func (c *Copier) Choose(ctx context.Context, id string) (*Manifest, error) {
 	return m, nil
 }
 
-// Restore copies the objects of one backup, and returns the root for a new register.
+// Restore copies the objects of one backup, and returns the root with which it has started a new register.
 //
 // That starts a new era, as after a recovery. So the servers that the backup came from stop if they ever share a place with these objects.
 func (c *Copier) Restore(ctx context.Context, m *Manifest) (commitlog.Root, error) {
@@ -255,13 +255,7 @@ func (c *Copier) Restore(ctx context.Context, m *Manifest) (commitlog.Root, erro
 			return commitlog.Root{}, err
 		}
 	}
-	if err := c.dropEarlierClaims(ctx, root); err != nil {
-		return commitlog.Root{}, err
-	}
-	if err := c.wantNotTakenOver(ctx); err != nil {
-		return commitlog.Root{}, err
-	}
-	return c.resume(ctx, root)
+	return c.handOver(ctx, root)
 }
 
 // stopMarkers returns the keys that stop every register up to the one that a backup was taken from.

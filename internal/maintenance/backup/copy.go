@@ -62,6 +62,10 @@ type Copier struct {
 	// AcceptLoss lets a repair take a missing pack for lost, and write what the backups have of it in its place.
 	// A restore whose Lost accepts losses must have it too.
 	AcceptLoss bool
+	// Start gives the servers the root of a restore. It fails as EXISTS if they have another.
+	Start func(context.Context, commitlog.Root) error
+	// Begun says that some of the servers have a root from an earlier try at this restore, and so will take no other.
+	Begun bool
 
 	made     time.Time
 	from, to objstore.Store
@@ -78,7 +82,8 @@ type Copier struct {
 func NewCopier(from, to objstore.Store) *Copier {
 	return &Copier{
 		Settle: DefaultSettle, Confirm: func() error { return nil }, Lost: func(err error) error { return err },
-		made: time.Now(), from: segment.Unpack(from), to: segment.Unpack(to), memory: semaphore.NewWeighted(bytesInFlight),
+		Start: func(context.Context, commitlog.Root) error { return nil },
+		made:  time.Now(), from: segment.Unpack(from), to: segment.Unpack(to), memory: semaphore.NewWeighted(bytesInFlight),
 		claimed: map[string]bool{},
 	}
 }

@@ -111,7 +111,7 @@ func (c *Copier) claimForRestore(ctx context.Context, m *Manifest, root commitlo
 	for _, prefix := range []string{restoredPrefix, block.AllLogs} {
 		key, err := c.stranger(ctx, prefix, func(key string) bool {
 			if !c.hasClaimed(key) && (resumes(root, key) || takesOver && isLeftByRestore(root, key)) {
-				ours[key] = !takesOver
+				ours[key] = !takesOver || resumesFrom(root, key) // Servers may have been given that.
 			}
 			return c.hasClaimed(key)
 		})
@@ -142,7 +142,7 @@ func (c *Copier) restoredText(m *Manifest, root commitlog.Root) string {
 
 // canTakeOver reports whether the destination has markers of restores, and all of them say the same as this one's.
 func (c *Copier) canTakeOver(ctx context.Context, tree block.Layout, text string) (marked bool, _ error) {
-	if !c.movesOn || text == restoredPlainly {
+	if !c.movesOn && !c.Begun || text == restoredPlainly {
 		return false, nil
 	}
 	for object, err := range patient(c.to).List(ctx, RestoredPrefix(tree), "") {
@@ -163,6 +163,13 @@ func resumes(root commitlog.Root, key string) bool {
 	id, isPack := root.Tree.ParsePack(key)
 	epoch := commitlog.IDOf(id).Epoch
 	return isPack && epoch.StartsEra() && epoch.Era() == root.Epoch.Era()+1
+}
+
+// resumesFrom is resumes, for a restore of the very backup that has root.
+func resumesFrom(root commitlog.Root, key string) bool {
+	pack, _ := root.Tree.ParsePack(key)
+	id := commitlog.IDOf(pack)
+	return resumes(root, key) && id.Epoch.Nonce == nonceAt(root, id.Number)
 }
 
 // isLeftByRestore reports whether a restore from the era of root may have written a marker, or a key of the log.
@@ -192,7 +199,6 @@ func (c *Copier) wantNotTakenOver(ctx context.Context) error {
 }
 
 // wantEarlierRunsDead fails if one that this restore has taken over from was only slow, and has ended without seeing its marker.
-// The marker is then removed, since it would make a recovery refuse that run's tree.
 func (c *Copier) wantEarlierRunsDead(ctx context.Context, root commitlog.Root) error {
 	if !retry.Sleep(ctx, c.Settle) {
 		return ctx.Err()
@@ -204,30 +210,49 @@ func (c *Copier) wantEarlierRunsDead(ctx context.Context, root commitlog.Root) e
 		return err
 	}
 	refusal := api.Errorf(api.Code_EXISTS, "", "another restore has written %s meanwhile: see whether 'coppice status' shows the tree", key)
-	return errors.Join(refusal, patient(c.to).Delete(ctx, RestoredMarker(root.Tree, root.Head.Epoch.Nonce)))
+	return c.withdraw(ctx, root, refusal)
 }
 
-// dropEarlierClaims deletes the markers and commits that only the restore of an earlier backup has needed.
-// Its packs and chunks are left to the collector.
-func (c *Copier) dropEarlierClaims(ctx context.Context, root commitlog.Root) error {
-	var keys []string
+// handOver starts the servers, and then deletes the markers and commits that only the restore of an earlier backup has
+// needed. Its packs and chunks are left to the collector. No look at the store can tell that such a run is dead, since it
+// may be paused after its own last one. But the servers take only one root, so it is harmless once they have this one's.
+func (c *Copier) handOver(ctx context.Context, backedUp commitlog.Root) (commitlog.Root, error) {
+	var earlier []string
 	for key, needed := range c.claimed {
 		if !needed {
-			keys = append(keys, key)
+			earlier = append(earlier, key)
 		}
 	}
-	if len(keys) == 0 {
-		return nil
+	if len(earlier) > 0 {
+		if err := c.wantEarlierRunsDead(ctx, backedUp); err != nil {
+			return commitlog.Root{}, err
+		}
 	}
-	if err := c.wantEarlierRunsDead(ctx, root); err != nil {
-		return err
+	if err := c.wantNotTakenOver(ctx); err != nil {
+		return commitlog.Root{}, err
 	}
-	for batch := range slices.Chunk(keys, deleteBatch) {
+	root, err := c.resume(ctx, backedUp)
+	if err != nil {
+		return commitlog.Root{}, err
+	}
+	err = c.Start(ctx, root)
+	if errors.Is(err, api.Code_EXISTS) && len(earlier) > 0 {
+		return commitlog.Root{}, c.withdraw(ctx, backedUp, err)
+	}
+	if err != nil {
+		return commitlog.Root{}, err
+	}
+	for batch := range slices.Chunk(earlier, deleteBatch) {
 		if err := patient(c.to).Delete(ctx, batch...); err != nil {
-			return err
+			return commitlog.Root{}, fmt.Errorf("the servers have the tree, but what an earlier run has left stays in --store: %w", err)
 		}
 	}
-	return nil
+	return root, nil
+}
+
+// withdraw removes the marker of a restore that has lost to another, since it would keep that one's tree from being relocated.
+func (c *Copier) withdraw(ctx context.Context, root commitlog.Root, refusal error) error {
+	return errors.Join(refusal, patient(c.to).Delete(ctx, RestoredMarker(root.Tree, root.Head.Epoch.Nonce)))
 }
 
 // stranger returns a key of the destination that has a prefix and is not ours, or "". One that only lingers does not count.
