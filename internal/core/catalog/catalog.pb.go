@@ -1065,7 +1065,7 @@ type Schedule struct {
 	BehindSinceMs int64                  `protobuf:"varint,11,opt,name=behind_since_ms,json=behindSinceMs" json:"behind_since_ms,omitempty"` // since when every collection has left garbage for lack of time; 0 if the last did not
 	Discards      uint64                 `protobuf:"varint,12,opt,name=discards" json:"discards,omitempty"`                                  // so many items had ever been discarded from the trash at the horizon
 	DiscardedBy   uint64                 `protobuf:"varint,13,opt,name=discarded_by,json=discardedBy" json:"discarded_by,omitempty"`         // and so many already at this checkpoint
-	BytesUntil    uint64                 `protobuf:"varint,14,opt,name=bytes_until,json=bytesUntil" json:"bytes_until,omitempty"`            // the catalog's packs from before this version may have bytes of a file
+	BytesUntil    uint64                 `protobuf:"varint,14,opt,name=bytes_until,json=bytesUntil" json:"bytes_until,omitempty"`            // the catalog's packs from before this version may have bytes of a file; 0 if that is not known
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

@@ -132,7 +132,10 @@ func (c *collection) collect(ctx context.Context, limit uint64) error {
 	if err != nil {
 		return err
 	}
-	c.bytesUntil = last.GetBytesUntil()
+	c.bytesUntil, err = c.bytesUntilNow()
+	if err != nil {
+		return err
+	}
 	c.report.Horizon = k.horizon.Number
 	c.nursery = last.GetHorizon() + 1
 	c.packCursor = cmp.Or(c.packCursor, last.GetPackCursor()) // This server may be new to the work.

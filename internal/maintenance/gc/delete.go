@@ -75,6 +75,13 @@ func (c *collection) condemnHistory(ctx context.Context, k *kept) error {
 	if err != nil {
 		return err
 	}
+	if hadBytes {
+		forget, err := c.forgetBytesUntil()
+		if err != nil {
+			return err
+		}
+		spent = slices.Insert(spent, 0, forget)
+	}
 	if err := c.amend(ctx, spent...); err != nil {
 		return err
 	}

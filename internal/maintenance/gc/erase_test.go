@@ -300,6 +300,30 @@ func eraseAtRandom(w *world) {
 }
 
 func TestAnAuditNamesTheCatalogIfAnEarlierReleasePutBytesThere(t *testing.T) {
+	for name, before := range map[string]func(*world){
+		"its row is there": func(*world) {},
+		"that release has deleted its row": func(w *world) {
+			w.age()
+			w.collect(Request{})
+			row, err := catalog.Schedules.Get(w.log.Catalog(w.ctx, w.latest()), "")
+			w.must(err)
+			row.Value.BytesUntil = 0
+			w.amend(catalog.Schedules.Set("", row.Value))
+		},
+		"a collection was cut short after it": func(w *world) {
+			w.age()
+			stopped := w.stopAt(BeforeFinish)
+			w.collect(Request{})
+			if stopped.wake() == nil {
+				w.t.Fatal("the collection that was overtaken has ended well")
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) { eraseFromTheCatalog(t, before) })
+	}
+}
+
+func eraseFromTheCatalog(t *testing.T, before func(*world)) {
 	inWorld(t, func(w *world) {
 		secret := w.noise(40)
 		_, upload := w.upload("/key", time.Minute)
@@ -309,6 +333,7 @@ func TestAnAuditNamesTheCatalogIfAnEarlierReleasePutBytesThere(t *testing.T) {
 		w.must(w.untrash(id, "")) // Unlike a server of this release, it leaves the bytes in the entry.
 		w.age()
 		w.destroy("/key")
+		before(w)
 		for round := 0; ; round++ {
 			w.age()
 			keptBy := w.audit()
@@ -322,6 +347,33 @@ func TestAnAuditNamesTheCatalogIfAnEarlierReleasePutBytesThere(t *testing.T) {
 		w.age()
 		if n := w.holders(secret); n != 0 {
 			t.Errorf("the audit names nothing, and %d objects have the bytes", n)
+		}
+	})
+}
+
+func TestTheRowsOfRestoresExpireWithTheTrash(t *testing.T) {
+	inWorld(t, func(w *world) {
+		rows := func() (n int) {
+			for _, err := range catalog.Restores.Scan(w.log.Catalog(w.ctx, w.latest()), "") {
+				w.must(err)
+				n++
+			}
+			return n
+		}
+		for _, path := range []string{"/a", "/b", "/c"} {
+			w.do(w.put(path))
+			w.must(w.untrash(catalog.ChangeKey(w.do(remove(path)), 0), ""))
+		}
+		w.do(w.put("/later"), remove("/later"))
+		w.collect(Request{})
+		if n := rows(); n != 3 {
+			t.Fatalf("%d rows are left of 3 new ones", n)
+		}
+		time.Sleep(trashLifetime)
+		w.age()
+		w.collect(Request{})
+		if n := rows(); n != 0 {
+			t.Errorf("%d rows are left", n)
 		}
 	})
 }

@@ -66,6 +66,9 @@ func (c *collection) expire(ctx context.Context) error {
 	if err := c.expireTrash(ctx); err != nil {
 		return err
 	}
+	if err := c.expireRestores(ctx); err != nil {
+		return err
+	}
 	return c.awaitTrashCheckpoint(ctx)
 }
 

@@ -84,6 +84,25 @@ func (c *collection) expireTrash(ctx context.Context) error {
 	return c.look(ctx)
 }
 
+// expireRestores removes the rows of restores that are older than all the trash, up to maxExpiries in a collection.
+// Later restores remove a few each, which leaves those of the last large one.
+func (c *collection) expireRestores(ctx context.Context) error {
+	floor := c.state.Trash.Floor.ID.Version
+	var expired []edit
+	for row, err := range catalog.Restores.Scan(c.catalog, "") {
+		if err != nil {
+			return err
+		}
+		if catalog.Number(row.Key) >= floor || len(expired) == maxExpiries {
+			break
+		}
+		if row.Value.GetVersion() < floor { // Nothing sets it again, since its item has expired.
+			expired = append(expired, changing(catalog.Restores.Delete(row.Key)))
+		}
+	}
+	return c.amend(ctx, expired...)
+}
+
 // awaitTrashCheckpoint lets a collection that a person asked for free what has just expired or been
 // discarded, since it traces the newest checkpoint's trash. A routine one leaves that to the next.
 func (c *collection) awaitTrashCheckpoint(ctx context.Context) error {

@@ -75,7 +75,7 @@ func (c *collection) reportUnerased(ctx context.Context, k *kept) error {
 		c.noteKeptBy("held version %d, whose commits cannot be read: run 'coppice fsck'", from-1)
 	}
 	if k.horizon.CatalogSince < c.bytesUntil {
-		c.noteKeptBy("the catalog's older packs, which have a few bytes of a restored file: let the history pass again")
+		c.noteKeptBy("the catalog's older packs, which may have a few bytes of a restored file: let the history pass again")
 	}
 	if err := c.reportWriteLeases(k); err != nil {
 		return err
@@ -88,6 +88,23 @@ func (c *collection) reportUnerased(ctx context.Context, k *kept) error {
 		}
 	}
 	return c.reportNamedTrees(ctx, k)
+}
+
+// bytesUntilNow returns the version before which the catalog's packs may have bytes of a file. An earlier release does not
+// say whether it has deleted such a row, and nor does a collection that was cut short: see forgetBytesUntil.
+func (c *collection) bytesUntilNow() (uint64, error) {
+	row, err := catalog.Schedules.Get(c.catalog, "")
+	if row.Value == nil {
+		return 1, err
+	}
+	return cmp.Or(row.Value.GetBytesUntil(), c.state.Number), err
+}
+
+// forgetBytesUntil returns the edit that comes before the deletion of a row with bytes of a file.
+func (c *collection) forgetBytesUntil() (edit, error) {
+	last, err := c.lastSchedule()
+	last.BytesUntil = 0
+	return changing(catalog.Schedules.Set("", last)), err
 }
 
 // holdsBytes reports whether the entry of a row may have bytes of its file. Earlier releases left such rows for restores.
