@@ -9,6 +9,7 @@ package commit
 // or may have been removed and made again. It keeps the quota that it brings, unless the row is newer.
 
 import (
+	"cmp"
 	"path"
 	"strings"
 
@@ -135,7 +136,8 @@ func (tx transaction) quotaAfterRestore(source *ExternalSubtree, top, dir string
 	if err != nil || restored == nil {
 		return nil, err
 	}
-	if last.GetVersion() > source.GetVersion() {
+	changed := last.GetVersion() > source.GetVersion()
+	if changed {
 		restored.Extra = &namespace.Extra{QuotaBytes: last.GetBytes(), QuotaEntries: last.GetEntries()}
 	}
 	if dir != top && !restored.IsOverQuota() {
@@ -145,7 +147,12 @@ func (tx transaction) quotaAfterRestore(source *ExternalSubtree, top, dir string
 	if err != nil || quotaOf(present) != nil {
 		return present, err
 	}
-	return restored, nil
+	if present == nil && !changed { // It comes back as it was.
+		return restored, nil
+	}
+	holder := cmp.Or(present, new(namespace.Entry))
+	holder.Extra = restored.Extra
+	return holder, nil
 }
 
 // keepQuotas gives the directories that a copy has brought the quotas that they are to keep.
