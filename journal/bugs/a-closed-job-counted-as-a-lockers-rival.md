@@ -7,6 +7,12 @@
 **Cause.** A file is finished a little after its `close` returns. The next holder looked at it without asking, and took the last for a writer that might go on.
 
 **Mend.** A lock that takes an emptier on to an unfinished file with bytes asks its writers. That costs one more read, and never on an empty lock file.
-With it 7 runs of 32 still failed, where 8 of 8 had on a busier machine. A last holder that still has the file open counts as before. Its mount is not known to heed locks, and nothing yet tells the next whether it wrote again.
+With it 7 runs of 32 still failed, where 8 of 8 had on a busier machine.
 
-**Tests.** `mount.TestALockerOverwritesAllOfAJobThatHasJustClosed`. `mount.TestALockerOverwritesAllOfAJobThatHasOnlyUnlocked` is expected to fail.
+**A second mend.** The last holder has often only unlocked the file when the next one looks. So the close of one that has overwritten all looks again. The rival does not count if it has closed the file by then,
+the file is no longer than the handle's output, and its generation has gone up only once, by the handle's own save. That costs such a close one more save and one more read.
+
+**Left.** A last holder that still has the file open then counts as before, since its mount is not known to heed locks. So does one whose bytes are overwritten in several saves.
+
+**Tests.** `mount.TestALockerOverwritesAllOfAJobThatHasJustClosed`, `TestALockerOverwritesAllOfAJobThatHasOnlyUnlocked`, and the stories of a rival that closes in `TestTheLastToEmptyAFileOwnsIt`.
+`TestALockerOverwritesAllOfAJobThatHasUnlockedAndClosesLater` is expected to fail.

@@ -12,3 +12,4 @@ To keep the holes instead would change how old logs replay. To count any zero wo
 **Cost.** Such a rewrite is unfinished if the displaced output begins with a zero. Ranks that all write one header, with a short gap after it, are still not recognised.
 
 **Tests.** `mount.TestTheFirstRankLacksASmallPartThatWasSavedBeforeItEmptiedTheFile` and `TestTheFirstRankLacksAPartThatHasOutgrownASmallFile`.
+`TestTheFirstRankLacksASmallPartThatHasItsHeaderToo` is expected to fail.

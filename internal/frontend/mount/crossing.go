@@ -30,6 +30,7 @@ type crossing struct {
 	Foreign uint64 // The other's bytes end here.
 	Covered uint64 // The handle has overwritten all up to here.
 	Rivaled bool   // Another machine was still writing the content, and may go on.
+	Alone   uint64 // The file has this generation if the handle's first save is the only one that overwrites anything; or 0.
 }
 
 type crossingStage int
@@ -61,6 +62,31 @@ func (f *fileLocks) askRivals(ctx context.Context, n *node, s sight) {
 	}
 }
 
+// awaitsRival reports whether the file is the handle's alone, provided that its rival ends without another write.
+func (c crossing) awaitsRival() bool { return c.mixes() && c.Covered >= c.Foreign && c.Alone != 0 }
+
+// outlastRival comes before the close of h. The last holder of a lock often closes the file just after its release. If it
+// has done so by now, and has not written since h began, it is no rival. As for askRivals, no mutex may be held.
+func (f *fileCalls) outlastRival(ctx context.Context, h *handle) {
+	var before crossing
+	f.table.locked(func() { before = h.role.Crossing })
+	if !before.awaitsRival() || f.saveAnd(ctx, h.node, onSync, func(context.Context) error { return nil }) != nil {
+		return
+	}
+	answer, err := f.askServer(ctx, &api.Stat{Base: f.refOf(h.node), Paths: []string{"/"}})
+	now := sightOf(answer)
+	if err != nil || now.GetDeadWriters() > 0 || f.writtenElsewhere(now) {
+		return
+	}
+	untouched := now.GetGeneration() == before.Alone && now.GetSize() <= before.Covered
+	f.table.locked(func() {
+		saved := !h.role.Lost && !h.file.displaced && now.GetBorn() == h.file.first.at.GetBorn()
+		if untouched && saved && h.role.Crossing == before {
+			h.role.Crossing.Rivaled = false
+		}
+	})
+}
+
 // changeAfterCrossing is permitChange for a handle with that role.
 func (f *fileCalls) changeAfterCrossing(ctx context.Context, h *handle, r role, offset, length uint64) error {
 	c := r.Crossing
@@ -76,6 +102,9 @@ func (f *fileCalls) changeAfterCrossing(ctx context.Context, h *handle, r role, 
 			return f.empty(ctx, h, false)
 		}
 		c.Rivaled = f.writtenElsewhere(now) || (r.Lost && offset > 0)
+		if now.GetSize() > 0 && !r.Lost {
+			c.Alone = now.GetGeneration() + 1
+		}
 		if coversAll && c.Rivaled {
 			c.Stage = overwriting
 		}

@@ -27,6 +27,7 @@ func (f *fileCalls) Flush(signal <-chan struct{}, in *fuse.FlushIn) fuse.Status 
 	})
 	var err error
 	if writes {
+		f.outlastRival(c, h)
 		err = f.saveAnd(c, h.node, onClose, func(ctx context.Context) error { return f.checkClose(ctx, h) })
 	}
 	return c.end(cmp.Or(err, f.locks.unlockAtClose(c, h.node, in.LockOwner)))
