@@ -25,7 +25,7 @@ const (
 	MaxEdits    = 40_000   // edits in all the patches of a Write
 	MaxFile     = 1 << 50  // bytes in a file
 	MaxParts    = 256      // chunks signed at a time
-	MaxOps      = 10_000   // operations in a Write, or paths in a Stat
+	MaxOps      = 10_000   // operations in a Write, which may have as many Mkdirs besides; or paths in a Stat
 	MaxWrite    = 4 << 20  // encoded bytes in a Write
 	MaxFrame    = 64 << 20 // encoded bytes in a gRPC message
 	MaxElements = 1 << 20  // nested messages, and items of lists and maps, in one from a client; more end its call

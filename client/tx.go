@@ -43,7 +43,7 @@ func (t *Tx) Commit(ctx context.Context) (uint64, error) {
 	return version, err
 }
 
-// Len returns the number of operations so far. The limit is api.MaxOps.
+// Len returns the number of operations so far. The limit is api.MaxOps, with as many calls of Mkdir besides.
 func (t *Tx) Len() int { return len(t.ops) }
 
 // Add appends a copy of an operation of the wire contract.

@@ -55,6 +55,7 @@ func invalidRequests(version uint64, bucket string) []*api.Request {
 		{}, writing(nil), writingOps(&api.Op{}),
 		writing(&api.Write{Client: []byte("short"), Sequence: 1}),
 		writingOps(slices.Repeat(optest.Ops("put /x -replace"), api.MaxOps+1)...),
+		writingOps(slices.Repeat(optest.Ops("mkdir -p /x"), 2*api.MaxOps+1)...),
 		writingOps(slices.Repeat([]*api.Op{inline}, 65)...),
 		writingOps(slices.Repeat([]*api.Op{copyOp("/file", "/x", version)}, 2000)...), // small, but for what it brings in
 		writingOps(optest.Ops("mkdir -p %s", strings.Repeat("/x", api.MaxPath/2))...), // likewise, to a watcher

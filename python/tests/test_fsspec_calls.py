@@ -1259,11 +1259,11 @@ def test_no_listing_comes_upon_a_part_of_a_task_or_an_upload(fs: Any, top: str, 
 
 
 def test_a_transaction_makes_each_directory_once(fs: Any, top: str, tmp_path: Path) -> None:
-    for number in range(3400):
-        (tmp_path / str(number)).mkdir()
-        (tmp_path / f"{number}/calls").touch()
+    for number in range(5000):
+        (tmp_path / f"{number}/out").mkdir(parents=True)
+        (tmp_path / f"{number}/out/calls").touch()
     with fs.transaction:
         fs.put(str(tmp_path), f"{top}/samples", recursive=True)
         fs.mv(f"{top}/samples", f"{top}/done")
         fs.pipe(f"{top}/samples/0/calls", b"again")
-    assert fs.client.stat(top).files == 3401
+    assert fs.client.stat(top).files == 5001

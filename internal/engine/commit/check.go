@@ -21,8 +21,8 @@ func Check(w *api.Write) *api.Error {
 		return api.Errorf(api.Code_INVALID, "", "a write needs a client of 16 bytes, and a sequence from 1 that is still awaited")
 	case len(w.GetReadLease().GetReturned()) > maxReturned:
 		return api.Errorf(api.Code_INVALID, "", "a write cannot return over %d places", maxReturned)
-	case len(w.GetOps()) > api.MaxOps:
-		return api.Errorf(api.Code_INVALID, "", "a write cannot have over %d operations", api.MaxOps)
+	case hasTooMany(w.GetOps()):
+		return api.Errorf(api.Code_INVALID, "", "a write cannot have over %d operations, and as many that make directories", api.MaxOps)
 	case len(w.GetAfter()) > api.MaxAfter || len(w.GetAfter()) > 0 && slices.Max(w.GetAfter()) >= w.GetSequence():
 		return api.Errorf(api.Code_INVALID, "", "a write can follow up to %d others, of lower sequences", api.MaxAfter)
 	case max(len(w.GetOrigin().GetUser()), len(w.GetOrigin().GetMachine())) > api.MaxName:
@@ -42,6 +42,17 @@ func Check(w *api.Write) *api.Error {
 		}
 	}
 	return nil
+}
+
+// hasTooMany leaves room for directories, since a copy makes each by itself in order to give it its mode.
+func hasTooMany(ops []*api.Op) bool {
+	mkdirs := 0
+	for _, op := range ops {
+		if op.GetMkdir() != nil {
+			mkdirs++
+		}
+	}
+	return len(ops)-min(mkdirs, api.MaxOps) > api.MaxOps
 }
 
 func checkOp(op *api.Op) error {
