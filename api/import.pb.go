@@ -98,6 +98,7 @@ type ImportProgress struct {
 	Version       uint64                 `protobuf:"varint,4,opt,name=version" json:"version,omitempty"`
 	Skips         []*SkippedKey          `protobuf:"bytes,5,rep,name=skips" json:"skips,omitempty"`        // since the last message
 	Archived      uint64                 `protobuf:"varint,6,opt,name=archived" json:"archived,omitempty"` // So many of the files cannot be read until their objects are restored in the store.
+	Unlisted      string                 `protobuf:"bytes,7,opt,name=unlisted" json:"unlisted,omitempty"`  // The store is known to leave such keys out of its listings, and the import cannot tell if there are any.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -174,6 +175,13 @@ func (x *ImportProgress) GetArchived() uint64 {
 	return 0
 }
 
+func (x *ImportProgress) GetUnlisted() string {
+	if x != nil {
+		return x.Unlisted
+	}
+	return ""
+}
+
 // SkippedKey is an object whose key cannot be a path.
 type SkippedKey struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -236,14 +244,15 @@ const file_api_import_proto_rawDesc = "" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x12\n" +
 	"\x04path\x18\x03 \x01(\tR\x04path\x12%\n" +
-	"\x0erequester_pays\x18\x04 \x01(\bR\rrequesterPays\"\xb7\x01\n" +
+	"\x0erequester_pays\x18\x04 \x01(\bR\rrequesterPays\"\xd3\x01\n" +
 	"\x0eImportProgress\x12\x14\n" +
 	"\x05files\x18\x01 \x01(\x04R\x05files\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x18\n" +
 	"\askipped\x18\x03 \x01(\x04R\askipped\x12\x18\n" +
 	"\aversion\x18\x04 \x01(\x04R\aversion\x12)\n" +
 	"\x05skips\x18\x05 \x03(\v2\x13.coppice.SkippedKeyR\x05skips\x12\x1a\n" +
-	"\barchived\x18\x06 \x01(\x04R\barchived\"0\n" +
+	"\barchived\x18\x06 \x01(\x04R\barchived\x12\x1a\n" +
+	"\bunlisted\x18\a \x01(\tR\bunlisted\"0\n" +
 	"\n" +
 	"SkippedKey\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x10\n" +

@@ -90,6 +90,9 @@ func (in *invocation) runImport(importer api.ImporterClient, req *api.ImportRequ
 	if last.GetArchived() > 0 {
 		in.warn("%d of the objects are archived: their files cannot be read until they are restored in the store", last.GetArchived())
 	}
+	if last.GetUnlisted() != "" {
+		in.warn("%s: if the bucket has such keys, they are left out", last.GetUnlisted())
+	}
 	in.print(object{
 		"path": req.GetPath(), "files": last.GetFiles(), "bytes": last.GetBytes(), "skipped": last.GetSkipped(),
 		"archived": last.GetArchived(), "version": last.GetVersion(), "seconds": time.Since(started).Seconds(),

@@ -26,6 +26,7 @@ type otherStore struct {
 	order                    func(a, b string) int
 	region                   string // These are of the bucket "old".
 	versioned, requesterPays bool
+	server                   string
 
 	mu       sync.Mutex
 	versions map[string]int // It has the newest of each object, by bucket and key.
@@ -46,6 +47,7 @@ func (s *otherStore) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		w.WriteHeader(status)
 		fmt.Fprintf(w, "<Error><Code>%s</Code></Error>", code)
 	}
+	w.Header().Set("Server", s.server)
 	name, query := r.URL.Path[1:], r.URL.Query()
 	bucket, key, _ := strings.Cut(name, "/")
 	switch {
@@ -173,6 +175,18 @@ func TestAnImportTakesAnyOrderOfListing(t *testing.T) {
 			if slices.Sort(got); !slices.Equal(got, want) {
 				t.Errorf("the files are %q", got)
 			}
+		})
+	}
+}
+
+func TestAnImportSaysWhatItsStoreDoesNotList(t *testing.T) {
+	for server, want := range map[string]string{"MinIO": "run/x beside run", "SeaweedFS 30GB 4.18": ".uploads/"} {
+		t.Run(server, func(t *testing.T) {
+			t.Parallel()
+			store := &otherStore{server: server}
+			c := store.start(t)
+			store.put("old/runs/a")
+			runner(t, c.Addresses[0])(0, want, "import", "--settle", "0", "s3://old/runs", "/in")
 		})
 	}
 }

@@ -57,6 +57,6 @@ func (s importer) Import(req *api.ImportRequest, stream api.Importer_ImportServe
 	if err != nil {
 		return api.AsError(err)
 	}
-	last.Skips = nil
+	last.Skips, last.Unlisted = nil, source.Unlisted
 	return stream.Send(last)
 }

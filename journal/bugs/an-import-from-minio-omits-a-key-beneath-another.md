@@ -18,4 +18,6 @@
 So even a listing for each object would not help: only a request that already has the hidden name finds anything. An import can neither take such a key, nor tell that there is one.
 To be safe it would have to refuse every bucket on MinIO.
 
-**It is [a limit](../../docs/limits.md).** Its scenario could only test MinIO, and has gone.
+**It is no longer silent.** An import from a store that calls itself MinIO or SeaweedFS warns of the keys which that does not list. A proxy that replaces the `Server` header defeats this.
+
+**Tests.** `cli.TestAnImportSaysWhatItsStoreDoesNotList`. The scenario `minio-import-omits-a-key` demands the key or its name, and is expected to fail.

@@ -28,6 +28,14 @@ type Source struct {
 	Sorted Lister
 	// Unordered is set if List is known not to be in key order.
 	Unordered bool
+	// Unlisted describes the keys that this kind of store serves but never lists. It is empty if none are known.
+	Unlisted string
+}
+
+// unlistedBy has Source.Unlisted, by the first word of a store's Server header.
+var unlistedBy = map[string]string{
+	"MinIO":     "MinIO lists no key that lies beneath another object, such as run/x beside run",
+	"SeaweedFS": "SeaweedFS lists no key that lies beneath .uploads/ or NAME.versions/",
 }
 
 // OpenSource finds out where the bucket of an import is, and whether it keeps versions.
@@ -50,9 +58,27 @@ func (s *S3) OpenSource(ctx context.Context, req *api.ImportRequest) (source Sou
 	if err := other.useVersions(ctx, prefix); err != nil {
 		return Source{}, err
 	}
+	server, err := other.serverName(ctx, prefix)
+	if err != nil {
+		return Source{}, err
+	}
+	source.Unlisted = unlistedBy[server]
 	source.List, source.Sorted = Retry(other).List, other.sorted
 	source.Unordered, err = s.listsByName(ctx)
 	return source, err
+}
+
+// serverName returns the first word of the Server header with which a listing is answered.
+func (s *S3) serverName(ctx context.Context, prefix string) (name string, _ error) {
+	query := url.Values{"list-type": {"2"}, "prefix": {prefix}, "max-keys": {"1"}}
+	err := retry(ctx, func() error {
+		reply, _, err := s.ask(ctx, s.endpoints[0], request{method: http.MethodGet, bucket: s.bucket, query: query})
+		if err == nil {
+			name, _, _ = strings.Cut(reply.Header.Get("Server"), " ")
+		}
+		return translate("list", s.bucket.name, err)
+	})
+	return name, err
 }
 
 // first returns an object under a prefix, or one with no key if there is none.
