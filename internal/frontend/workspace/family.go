@@ -71,7 +71,7 @@ type family struct {
 func newFamily(signals <-chan os.Signal) *family {
 	return &family{
 		signals: signals, received: map[os.Signal]bool{}, failures: map[syscall.WaitStatus]string{},
-		writers: writers{cut: map[identity]bool{}},
+		writers: writers{cut: map[identity]bool{}, oomKills: oomKills()},
 	}
 }
 

@@ -668,3 +668,14 @@ func TestAFullSpoolFailsATaskWhoseCommandHasMissedThat(t *testing.T) {
 		r.start("rm out; echo 1 >out", job{}).exits(0)
 	}
 }
+
+// A look may find a writer's files just as it ends, too late to get a handle.
+func TestAWriterThatEndsWithinItsFirstLookIsNotTakenForKilled(t *testing.T) {
+	var ws writers
+	ws.look(fileClock(), nil, process{}, nil)
+	w := ws.writerOf(7)
+	w.files[identity{inode: 7}] = true
+	if w.mayBeKilled() && ws.oomKills == oomKills() {
+		t.Error("it counts as a victim of the OOM killer")
+	}
+}

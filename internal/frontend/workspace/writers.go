@@ -96,6 +96,7 @@ type writers struct {
 
 	mu       sync.Mutex
 	lookedAt int64
+	oomKills string // This was the machine's count of those at the last look.
 	byPID    map[int]*writer
 	handles  int
 
@@ -136,7 +137,7 @@ func (ws *writers) look(at int64, members []process, self process, shown places)
 			ws.release(w)
 		}
 	}
-	ws.byPID, ws.lookedAt = now, at
+	ws.byPID, ws.lookedAt, ws.oomKills = now, at, kills
 }
 
 func isSubset(some, all map[identity]bool) bool {
@@ -153,7 +154,7 @@ func (ws *writers) writerOf(pid int) *writer {
 	if w := ws.byPID[pid]; w != nil {
 		return w
 	}
-	return &writer{seenAt: ws.lookedAt, files: map[identity]bool{}, handle: noHandle}
+	return &writer{seenAt: ws.lookedAt, oomKills: ws.oomKills, files: map[identity]bool{}, handle: noHandle}
 }
 
 // filesOf fails for a process that Linux hides from its own user, such as ssh-agent.
