@@ -301,7 +301,7 @@ func eraseAtRandom(w *world) {
 
 func TestAnAuditNamesTheCatalogIfAnEarlierReleasePutBytesThere(t *testing.T) {
 	for name, before := range map[string]func(*world){
-		"its row is there": func(*world) {},
+		"its row is there": (*world).age,
 		"that release has deleted its row": func(w *world) {
 			w.age()
 			w.collect(Request{})
@@ -335,7 +335,6 @@ func eraseFromTheCatalog(t *testing.T, before func(*world)) {
 		w.destroy("/key")
 		before(w)
 		for round := 0; ; round++ {
-			w.age()
 			keptBy := w.audit()
 			if keptBy == "" {
 				break
@@ -343,6 +342,7 @@ func eraseFromTheCatalog(t *testing.T, before func(*world)) {
 			if round == 10 {
 				t.Fatalf("the audit still names %s", keptBy)
 			}
+			w.age()
 		}
 		w.age()
 		if n := w.holders(secret); n != 0 {
