@@ -3,14 +3,19 @@
 package mount
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
+
+	"github.com/coppicefs/coppice/internal/engine/commit"
+	"github.com/coppicefs/coppice/internal/server"
 )
 
 func (r *rig) sharedMounts() [2]mounted {
@@ -21,12 +26,27 @@ func (r *rig) sharedMounts() [2]mounted {
 }
 
 func TestThreadsThatCreateInOneDirectoryShareCommitsIfTheKernelChecksPermissions(t *testing.T) {
-	const threads = 8
-	r := newRig(t)
+	const threads = 48
+	var storing sync.RWMutex // While it is held no commit is stored, so the creates meet however slowly they come.
+	r := newRig(t, func(_ int, cfg *server.NodeConfig) {
+		cfg.Commit.AtPoint = func(_ context.Context, point commit.Point) {
+			if point == commit.BeforeStore {
+				storing.RLock()
+				defer storing.RUnlock()
+			}
+		}
+	})
 	mounts := r.sharedMounts()
 	round := 0
 	r.await("two creates have one version", func() bool {
 		round++
+		storing.Lock()
+		var meeting sync.WaitGroup
+		defer meeting.Wait()
+		meeting.Go(func() {
+			defer storing.Unlock()
+			r.await("all creates are under way", func() bool { return mounts[0].promised() == threads })
+		})
 		var versions [threads]uint64
 		r.inParallel(threads, threads, func(i int) error {
 			path := fmt.Sprintf("/%d-%d", round, i)
@@ -49,6 +69,16 @@ func TestThreadsThatCreateInOneDirectoryShareCommitsIfTheKernelChecksPermissions
 		slices.Sort(versions[:])
 		return len(slices.Compact(versions[:])) < threads
 	})
+}
+
+// promised counts the creates that are being committed outside their directory's lock.
+func (m mounted) promised() (count int) {
+	m.fs.table.locked(func() {
+		for _, inDirectory := range m.fs.table.promises {
+			count += len(inDirectory)
+		}
+	})
+	return count
 }
 
 func inodeIn(info os.FileInfo) uint64 { return info.Sys().(*syscall.Stat_t).Ino }
