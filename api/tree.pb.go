@@ -679,6 +679,7 @@ type Stat struct {
 	// If this is not 0, vouch for the directories that had been made by this version, as had all above them. Those
 	// that nearby would bring come too, if they can be vouched for.
 	Settled       uint64 `protobuf:"varint,63,opt,name=settled" json:"settled,omitempty"`
+	LinkSources   bool   `protobuf:"varint,70,opt,name=link_sources,json=linkSources" json:"link_sources,omitempty"` // Tell each entry's Found.unlinked too.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -802,6 +803,13 @@ func (x *Stat) GetSettled() uint64 {
 		return x.Settled
 	}
 	return 0
+}
+
+func (x *Stat) GetLinkSources() bool {
+	if x != nil {
+		return x.LinkSources
+	}
+	return false
 }
 
 type Stats struct {
@@ -930,6 +938,7 @@ type Found struct {
 	Body          *Content               `protobuf:"bytes,12,opt,name=body" json:"body,omitempty"`                                     // if it was asked for, and the caller may read it; only its data is set
 	Path          string                 `protobuf:"bytes,13,opt,name=path" json:"path,omitempty"`                                     // with a base: the full path at this version, also if it leads nowhere
 	Vouched       bool                   `protobuf:"varint,14,opt,name=vouched" json:"vouched,omitempty"`                              // See Notice.vouch_ms.
+	Unlinked      bool                   `protobuf:"varint,70,opt,name=unlinked" json:"unlinked,omitempty"`                            // if it was asked for: the entry has no LinkAttr, or the source that this names is gone
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1016,6 +1025,13 @@ func (x *Found) GetPath() string {
 func (x *Found) GetVouched() bool {
 	if x != nil {
 		return x.Vouched
+	}
+	return false
+}
+
+func (x *Found) GetUnlinked() bool {
+	if x != nil {
+		return x.Unlinked
 	}
 	return false
 }
@@ -2638,7 +2654,7 @@ const file_api_tree_proto_rawDesc = "" +
 	"\n" +
 	"lock_state\x18\b \x01(\v2\x12.coppice.LockStateH\x00R\tlockStateB\n" +
 	"\n" +
-	"\bresponse\"\x83\x03\n" +
+	"\bresponse\"\xa6\x03\n" +
 	"\x04Stat\x12\x14\n" +
 	"\x05paths\x18\x01 \x03(\tR\x05paths\x12\x1b\n" +
 	"\x02at\x18\x02 \x01(\v2\v.coppice.AtR\x02at\x12\x1e\n" +
@@ -2655,7 +2671,8 @@ const file_api_tree_proto_rawDesc = "" +
 	"\x06dating\x18< \x01(\bR\x06dating\x12 \n" +
 	"\vdirectories\x18= \x03(\tR\vdirectories\x12\x16\n" +
 	"\x06nearby\x18> \x01(\bR\x06nearby\x12\x18\n" +
-	"\asettled\x18? \x01(\x04R\asettled\"\x93\x02\n" +
+	"\asettled\x18? \x01(\x04R\asettled\x12!\n" +
+	"\flink_sources\x18F \x01(\bR\vlinkSources\"\x93\x02\n" +
 	"\x05Stats\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12$\n" +
 	"\x05found\x18\x02 \x03(\v2\x0e.coppice.FoundR\x05found\x12\x13\n" +
@@ -2666,7 +2683,7 @@ const file_api_tree_proto_rawDesc = "" +
 	"\bdated_ms\x18= \x01(\x03R\adatedMs\x120\n" +
 	"\vdirectories\x18> \x03(\v2\x0e.coppice.FoundR\vdirectories\x12\x17\n" +
 	"\atime_ms\x18? \x01(\x03R\x06timeMs\x12\x18\n" +
-	"\aexpired\x18@ \x01(\x04R\aexpired\"\xa0\x02\n" +
+	"\aexpired\x18@ \x01(\x04R\aexpired\"\xbc\x02\n" +
 	"\x05Found\x12$\n" +
 	"\x05entry\x18\x01 \x01(\v2\x0e.coppice.EntryR\x05entry\x12$\n" +
 	"\x05error\x18\x02 \x01(\v2\x0e.coppice.ErrorR\x05error\x12 \n" +
@@ -2677,7 +2694,8 @@ const file_api_tree_proto_rawDesc = "" +
 	" \x01(\v2\x12.coppice.AllowanceR\tallowance\x12$\n" +
 	"\x04body\x18\f \x01(\v2\x10.coppice.ContentR\x04body\x12\x12\n" +
 	"\x04path\x18\r \x01(\tR\x04path\x12\x18\n" +
-	"\avouched\x18\x0e \x01(\bR\avouched\"i\n" +
+	"\avouched\x18\x0e \x01(\bR\avouched\x12\x1a\n" +
+	"\bunlinked\x18F \x01(\bR\bunlinked\"i\n" +
 	"\tAllowance\x12\x14\n" +
 	"\x05write\x18\x01 \x01(\bR\x05write\x12\x16\n" +
 	"\x06delete\x18\x02 \x01(\bR\x06delete\x12\x14\n" +
