@@ -9,7 +9,8 @@ import (
 )
 
 // Stat.nearby brings at most maxNearby directories, and looks at no more than maxScanned entries for them.
-const maxNearby, maxScanned = 32, 128
+// It stops once they take maxNearbyBytes.
+const maxNearby, maxScanned, maxNearbyBytes = 128, 512, 128 << 10
 
 // directories finds Stats.directories, which have yet to be screened. They only save a mount later requests, so they
 // never make this one wait or fail.
@@ -64,6 +65,7 @@ func (c *call) nearby(v view, top namespace.Start, wantsAll bool, w voucher) (al
 	if len(found) == 1 {
 		return nil
 	}
+	size := 0
 	for _, dir := range found {
 		if dir.Name != top.Path {
 			vouched[dir.Name] = vouched[path.Dir(dir.Name)] && w.vouchesWithin(dir)
@@ -72,7 +74,11 @@ func (c *call) nearby(v view, top namespace.Start, wantsAll bool, w voucher) (al
 			continue
 		}
 		entry := dir.Describe(nameOf(dir.Name))
-		if c.chargeAttrs(entry) != nil {
+		size += len(dir.Name) + attrsBytes(entry)
+		for key, value := range entry.GetAttrs() {
+			size += len(key) + len(value)
+		}
+		if size > maxNearbyBytes || c.chargeAttrs(entry) != nil {
 			break
 		}
 		all = append(all, &api.Found{Path: dir.Name, Entry: entry, Vouched: vouched[dir.Name]})

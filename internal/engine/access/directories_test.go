@@ -38,7 +38,7 @@ func TestNearbyDirectoriesComeInWholeLevelsToThoseWhoMayReadThem(t *testing.T) {
 	l := newLab(t)
 	l.prepare("mkdir /organs/liver/a/b -p; mkdir /organs/liver/c; mkdir /organs/kidney; put /organs/liver/f x")
 	l.prepare("mv /organs/liver/c /organs/liver/moved")
-	for i := range 32 {
+	for i := range 128 {
 		l.prepare("mkdir /organs/liver/a/b/%d", i)
 	}
 	h := l.holder("r:/organs/liver")
