@@ -32,7 +32,7 @@ The last but one was missed at first, and 5 schedules of 20 differed. Printing e
 ## What it costs
 
 - One more build of the simulation and all that it imports, about 4 minutes of CPU from an empty cache, and the same again for the race detector.
-- An edit whose text a later Go no longer has fails the test, and says which. A Go in the module cache cannot be overlaid, so schedules then run as before.
+- The edits are for Go 1.26. With another, or one in the module cache, which cannot be overlaid, schedules run as before and say so. Only `.ci/run` then fails.
 - Goroutines no longer change places in the middle of a computation. That happened only after 10 ms or in a collection, and the coin gives far more orders than Go's queue did.
   Each of the 21 planted bugs is still caught. `.ci/nightly` also runs schedules with `-unseeded`.
 - The user's name is stored in commits, so a schedule may differ between users. Processors without AES instructions hash in another way.

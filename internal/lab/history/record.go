@@ -15,8 +15,9 @@ import (
 
 // Recorder is what all the histories of one tree share.
 type Recorder struct {
-	start  time.Time
-	newest atomic.Uint64
+	start   time.Time
+	newest  atomic.Uint64
+	namings namings
 
 	Operations   atomic.Uint64 // that were answered, with success or a refusal
 	Acknowledged atomic.Uint64 // writes that were applied
@@ -91,7 +92,9 @@ func (c *Client) record(r *Record, call func() error) *Record {
 // Write commits a transaction. Its files must have a tag as their mtime and
 // Body as their bytes, and its leases must outlast the run.
 func (c *Client) Write(ctx context.Context, ops ...*api.Op) *Record {
-	r := &Record{Verb: Write, Ops: ops}
+	recorder := c.history.recorder
+	r := &Record{Verb: Write, Ops: ops, Floor: recorder.newest.Load()}
+	defer recorder.namings.begin(r)()
 	return c.record(r, func() (err error) {
 		r.Version, err = c.SDK.Apply(ctx, ops...)
 		return err

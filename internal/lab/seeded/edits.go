@@ -1,5 +1,8 @@
 package seeded
 
+// release is the Go that the edits were checked against. In another they might apply, and yet be wrong.
+const release = "go1.26"
+
 // additions are the files that are added to Go's source, each with its name here.
 var additions = map[string]string{
 	"runtime/seeded.go":               "added/runtime.go.txt",

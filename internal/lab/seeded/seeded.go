@@ -23,12 +23,10 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 )
-
-// ErrCannotOverlay is returned for a Go that was downloaded by another, since nothing in the module cache may be overlaid.
-var ErrCannotOverlay = errors.New("this Go is in the module cache, so its runtime cannot be seeded")
 
 // Env is the environment that a seeded program needs. Its memory limit stops a bubble that allocates and never blocks.
 var Env = []string{"GOMAXPROCS=1", "GOGC=off", "GOMEMLIMIT=4GiB", "GODEBUG=gcshrinkstackoff=1,adaptivestackstart=0"}
@@ -38,13 +36,16 @@ var added embed.FS
 
 // Build compiles the tests of the package in the current directory, and returns the program, which it puts in dir.
 func Build(ctx context.Context, dir string, race bool, tags ...string) (string, error) {
+	if !strings.HasPrefix(runtime.Version(), release) {
+		return "", fmt.Errorf("internal/lab/seeded/edits.go is for %s, and this is %s", release, runtime.Version())
+	}
 	output, err := exec.CommandContext(ctx, "go", "env", "GOROOT", "GOMODCACHE").Output()
 	if err != nil {
 		return "", fmt.Errorf("go env: %w", err)
 	}
 	root, moduleCache, _ := strings.Cut(strings.TrimSpace(string(output)), "\n")
 	if strings.HasPrefix(root, moduleCache+string(filepath.Separator)) {
-		return "", ErrCannotOverlay
+		return "", errors.New("this Go is in the module cache, where nothing may be overlaid")
 	}
 	overlay, err := writeOverlay(filepath.Join(root, "src"), dir)
 	if err != nil {

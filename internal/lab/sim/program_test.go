@@ -2,7 +2,6 @@ package sim_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -19,6 +18,8 @@ import (
 var (
 	buildTags []string // These are the ones that this program was built with.
 	buildDir  string   // It holds the seeded program, once that is needed.
+
+	sayUnseeded sync.Once
 )
 
 func TestMain(m *testing.M) {
@@ -38,20 +39,20 @@ var seededProgram = sync.OnceValues(func() (program string, err error) {
 	return seeded.Build(context.Background(), buildDir, raceDetector, buildTags...)
 })
 
-// program returns what runs schedules, and whether they repeat there.
+// program returns what runs schedules, and whether they repeat there. Only CI demands that they do.
 func program(t *testing.T) (path string, repeats bool) {
 	if *unseeded {
 		return os.Args[0], false
 	}
 	path, err := seededProgram()
-	if errors.Is(err, seeded.ErrCannotOverlay) {
-		t.Log(err)
-		return os.Args[0], false
+	if err == nil {
+		return path, true
 	}
-	if err != nil {
+	if os.Getenv("COPPICE_MUST_REPEAT") != "" {
 		t.Fatal(err)
 	}
-	return path, true
+	sayUnseeded.Do(func() { fmt.Println("Schedules run on Go's own runtime, and will not repeat:", err) })
+	return os.Args[0], false
 }
 
 // command returns a process that runs some schedules on one core.
