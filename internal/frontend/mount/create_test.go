@@ -26,7 +26,7 @@ func (r *rig) sharedMounts() [2]mounted {
 }
 
 func TestThreadsThatCreateInOneDirectoryShareCommitsIfTheKernelChecksPermissions(t *testing.T) {
-	const threads = 48
+	const threads = commit.MaxUnpublished + 2
 	var storing sync.RWMutex // While it is held no commit is stored, so the creates meet however slowly they come.
 	r := newRig(t, func(_ int, cfg *server.NodeConfig) {
 		cfg.Commit.AtPoint = func(_ context.Context, point commit.Point) {
