@@ -68,3 +68,46 @@ func TestAFinishSharesItsCommitWithAWriteThatComesJustAfterIt(t *testing.T) {
 		}
 	})
 }
+
+// The refusal of a tentative write is given by the loop itself, so what is sent from there arrives during the batch.
+func TestABatchGoesBackTwiceForWritesThatArriveWhileItIsApplied(t *testing.T) {
+	for _, test := range []struct {
+		name     string
+		maxBatch int
+		joined   int // So many of the later writes share the first one's commit.
+	}{
+		{"with room", 0, 2},
+		{"with room for one more", 4, 1},
+		{"full", 2, 0},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			simulate(t, func(t *testing.T, c *Cluster) {
+				a := c.Lead("a", commit.Options{Cadence: time.Second, CheckpointEvery: time.Hour, MaxBatch: test.maxBatch})
+				a.Do("put /before")
+				calls := make(chan *Call, 5)
+				var send func(i int)
+				send = func(i int) {
+					calls <- a.Send(Write("put /%d", i))
+					if i+1 == cap(calls) {
+						close(calls)
+						return
+					}
+					refused := Write("put /absent/f")
+					refused.Tentative = true
+					a.Committer.Submit(&commit.Request{Write: refused}, func(*api.Outcome) { send(i + 1) })
+				}
+				send(0)
+				first, joined := (<-calls).Outcome().GetVersion(), 0
+				for call := range calls {
+					wantCode(t, call, api.Code_OK)
+					if call.Outcome().GetVersion() == first {
+						joined++
+					}
+				}
+				if joined != test.joined {
+					t.Errorf("%d later writes joined the commit, want %d", joined, test.joined)
+				}
+			})
+		})
+	}
+}

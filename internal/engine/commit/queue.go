@@ -271,6 +271,13 @@ func (q *queue) take(maxOps int) []*pending {
 	return batch
 }
 
+// takeSmall is take, for a batch that has had its bulk loads.
+func (q *queue) takeSmall(ops, bytes int) []*pending {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.small.take(nil, ops, bytes)
+}
+
 // await reports whether a request is waiting, once one is or something else has happened.
 func (q *queue) await(ctx context.Context, interrupt <-chan struct{}) bool {
 	select {

@@ -167,7 +167,7 @@ func (seq *sequencer) commit(ctx context.Context, pace *time.Timer, checkpoint *
 	if c.Number == seq.checkpoints.placeholdersAt {
 		b.housekeeping = true
 	} else if b.fillWithWaiting(seq.admit(head, seq.queue.takeWaiting())) {
-		b.fillInOrder(seq.admit(head, seq.queue.take(seq.cfg.MaxBatch)))
+		b.fillFromQueue(head, began.Add(seq.cfg.Cadence))
 	}
 	b.close()
 	seq.followers.wake(b.answers)
