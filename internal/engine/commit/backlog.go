@@ -228,7 +228,7 @@ func (seq *sequencer) storeBacklog(ctx context.Context) {
 
 // storeSegment goes on for as long as the server does, even if a recovery's marker has stopped its committer.
 func (seq *sequencer) storeSegment(id segment.ID, packs [][]byte) {
-	if err := seq.raceCopies(seq.cfg.Log.BlockStore.Lifetime(), id, segment.Encode(packs)); err != nil {
+	if err := seq.raceCopies(seq.cfg.Log.BlockStore.Lifetime(), id, segment.Encode(packs), 0); err != nil {
 		seq.end(fmt.Errorf("%w: %w", errNoStore, err))
 		return
 	}

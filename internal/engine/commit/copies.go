@@ -28,8 +28,10 @@ import (
 )
 
 const (
-	// maxThirdBytes is the largest commit whose first key is put twice at once: see journal/three-puts.md.
-	maxThirdBytes = 256 << 10
+	// maxDoubledBytes is the largest commit that has a key put twice at once: see journal/three-puts.md.
+	maxDoubledBytes = 256 << 10
+	// crowded is how many writes must wait for a commit for both its keys to be: see journal/where-a-commit-waits.md.
+	crowded = 32
 	// slowAfter is how long a copy may be owed before commits come more slowly.
 	slowAfter = commitlog.SecondCopyDue / 2
 	// copyPause is the time between tries at copies that the store has refused.
@@ -155,8 +157,21 @@ func (c *Committer) completeTail(ctx context.Context, ids []commitlog.ID) error 
 	return c.cfg.Log.CompleteCopies(ctx, ids[first:])
 }
 
+// doubledKeys returns how many of a commit's two keys are put twice at once. Each further PUT in the race shortens the
+// wait of all the commit's writes, so it is made where it costs few bytes, and few PUTs for each write.
+func doubledKeys(bytes, writes int) int {
+	switch {
+	case bytes > maxDoubledBytes:
+		return 0
+	case writes < crowded:
+		return 1
+	}
+	return 2
+}
+
 // raceCopies returns once either copy of a commit, or of a segment, is stored. It owes the other from then on.
-func (c *Committer) raceCopies(ctx context.Context, id segment.ID, pack []byte) error {
+// So many of the keys are doubled.
+func (c *Committer) raceCopies(ctx context.Context, id segment.ID, pack []byte, doubled int) error {
 	if planted.On(planted.StoreNothing) {
 		return nil
 	}
@@ -168,8 +183,7 @@ func (c *Committer) raceCopies(ctx context.Context, id segment.ID, pack []byte) 
 	results := make(chan result, len(keys))
 	for i, key := range keys {
 		ctx := ctx
-		// Writers wait for this race, unless their epoch has segments. A third PUT joins it if that costs few bytes.
-		if i == 0 && len(pack) <= maxThirdBytes && !segment.Marked(id.First.Nonce) {
+		if i < doubled {
 			ctx = objstore.HedgeAtOnce(ctx)
 		}
 		c.owed.tasks.Go(func() { results <- result{key, c.putWhileMoving(ctx, key, pack)} })

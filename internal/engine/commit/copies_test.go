@@ -2,7 +2,10 @@ package commit_test
 
 import (
 	"context"
+	"crypto/rand"
+	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -207,4 +210,43 @@ func TestCompletingCopiesPassesOverACommitThatHasNone(t *testing.T) {
 			t.Error(err)
 		}
 	})
+}
+
+// counting counts the PUTs that it is sent.
+type counting struct {
+	objstore.Store
+	puts *atomic.Int64
+}
+
+func (s counting) Put(ctx context.Context, key string, data []byte) error {
+	s.puts.Add(1)
+	time.Sleep(30 * time.Millisecond)
+	return s.Store.Put(ctx, key, data)
+}
+
+func TestMorePUTsRaceForACommitThatManyWaitFor(t *testing.T) {
+	for _, test := range []struct{ writes, bytes, puts int }{{1, 100, 3}, {31, 100, 3}, {32, 100, 4}, {32, 16 << 10, 2}} {
+		synctest.Test(t, func(t *testing.T) {
+			store := counting{fakestore.NewInProcess(fakestore.Calm(), 1), new(atomic.Int64)}
+			c := New(t, store)
+			c.Hedge = true
+			a := c.Lead("a", commit.Options{Cadence: time.Second, CheckpointEvery: time.Hour})
+			a.Do("put /first")
+			Pass(100 * time.Millisecond)
+			store.puts.Store(0)
+			var calls []*Call
+			for i := range test.writes {
+				data := make([]byte, test.bytes)
+				_, _ = rand.Read(data)
+				put := &api.Put{Path: fmt.Sprint("/", i), Content: &api.Put_Data{Data: data}}
+				calls = append(calls, a.Send(WriteOf(&api.Op{Op: &api.Op_Put{Put: put}})))
+			}
+			for _, call := range calls {
+				wantCode(t, call, api.Code_OK)
+			}
+			if puts := int(store.puts.Load()); puts != test.puts {
+				t.Errorf("%d writes of %d bytes made %d PUTs, want %d", test.writes, test.bytes, puts, test.puts)
+			}
+		})
+	}
 }

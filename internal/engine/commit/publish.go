@@ -64,7 +64,11 @@ func (seq *sequencer) store(ctx context.Context, f *flight, canonical []byte, ba
 	if first {
 		record.Go(func() error { return seq.storeEpochRecord(ctx) })
 	}
-	err := seq.raceCopies(ctx, segment.ID{First: fresh.ID, Count: 1}, fresh.Pack)
+	doubled := 0
+	if !seq.root.Replicated {
+		doubled = doubledKeys(len(fresh.Pack), len(f.answers))
+	}
+	err := seq.raceCopies(ctx, segment.ID{First: fresh.ID, Count: 1}, fresh.Pack, doubled)
 	if err = errors.Join(err, record.Wait()); err != nil {
 		seq.end(fmt.Errorf("%w: %w", errNoStore, err))
 		return
