@@ -15,7 +15,7 @@ const (
 	absentAfter = 4 * attendEvery
 	maxServers  = 1024
 	// See ServerList.Gap.
-	minGap, gapPerServer, maxGap = time.Millisecond, 200 * time.Microsecond, 10 * time.Millisecond
+	minGap, gapPerServer, maxGap = time.Millisecond, 100 * time.Microsecond, 10 * time.Millisecond
 	// feedFanout is how many servers outside the register each server feeds. A checkpoint comes
 	// as a burst of tens of megabytes, and all else that a relay sends waits behind its copies.
 	feedFanout = 2
