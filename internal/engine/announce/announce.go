@@ -146,20 +146,21 @@ func (b *Board) cover(need Need) (earliest *announcement) {
 	return b.open[area]
 }
 
-// areaOf returns the path to announce. A directory that follows close on its sibling is taken for one of a series.
+// areaOf returns the path to announce. One that follows close on its sibling is widened to their parent.
 func (b *Board) areaOf(need Need) string {
-	area, parent, size := need.Path, path.Dir(need.Path), 0
+	area, lately := need.Path, linger
+	if need.Area != "" {
+		area, lately = need.Area, seriesLinger
+	}
+	parent, size := path.Dir(area), 0
 	for at, a := range b.open {
 		size += len(at)
-		if time.Since(a.used) < linger && path.Dir(at) == parent {
+		if time.Since(a.used) < lately && path.Dir(at) == parent && parent != "/" {
 			area = parent
 		}
 	}
-	switch {
-	case len(b.open) >= maxOpen || size >= maxOpenBytes:
+	if len(b.open) >= maxOpen || size >= maxOpenBytes {
 		return "/"
-	case need.Area != "":
-		return need.Area
 	}
 	return area
 }

@@ -79,6 +79,7 @@ type Board struct {
 // New returns the Board of an epoch that has just taken over at a version, which has this catalog. Call Run next.
 func New(cfg Config, version uint64, rows catalog.Catalog) *Board {
 	b := &Board{cfg: cfg, news: make(chan struct{}, 1), open: map[string]*announcement{}}
+	b.terms.slow = map[uint64]int{}
 	row, err := catalog.Announced.Get(rows, "")
 	b.row = row.Value
 	inherited := time.Duration(b.row.GetLongestMs()) * time.Millisecond
@@ -163,7 +164,7 @@ func (b *Board) chooseTerm() time.Duration {
 	mounts, wanted := b.cfg.Mounts(), time.Duration(0)
 	crowded := mounts >= b.cfg.Crowd || (b.terms.current > 0 && 2*mounts >= b.cfg.Crowd)
 	if crowded && b.mayCommit() {
-		wanted = max(b.terms.needed(), shortestTerm<<indexOf(b.cfg.Term))
+		wanted = max(b.terms.needed(mounts), shortestTerm<<indexOf(b.cfg.Term))
 	}
 	b.terms.current = min(b.terms.current, wanted)
 	if wanted == 0 && b.terms.longest() == 0 && b.guarded.Load() != 0 {

@@ -17,7 +17,7 @@ const (
 	longestTerm  = shortestTerm << (termCount - 1)
 	// A term suits a mount if it lasts for this many of its lookups.
 	lookupsPerTerm = 3
-	// The term is the shortest that has suited all but one in unsuited of the polls in the last reportsFor.
+	// The term is the shortest that has suited all but one in unsuited of the mounts in the last reportsFor.
 	unsuited   = 10
 	reportsFor = time.Second
 )
@@ -30,9 +30,9 @@ type terms struct {
 	current time.Duration // It is 0 if none is told.
 	usedTo  [termCount]time.Time
 
-	suited  [termCount]int // For each term, so many polls have needed just that.
-	counted time.Time      // They have come since then.
-	need    int            // This is the index of the term that those before them needed.
+	slow    map[uint64]int // By lease, this has the index of the term that suits each mount, unless that is 0.
+	counted time.Time      // They have said so since then.
+	need    int            // This is the index of the term that was needed before.
 }
 
 // indexOf returns the index of the shortest term that lasts so long, or else of the longest.
@@ -65,23 +65,24 @@ func (t *terms) longest() time.Duration {
 	return 0
 }
 
-// needed returns the term that the polls ask for.
-func (t *terms) needed() time.Duration {
+// needed returns the term that suits most of so many mounts.
+func (t *terms) needed(mounts int) time.Duration {
 	if time.Since(t.counted) < reportsFor {
 		return shortestTerm << t.need
 	}
-	polls := 0
-	for _, n := range t.suited {
-		polls += n
+	var suited [termCount]int
+	for _, i := range t.slow {
+		suited[i]++
 	}
 	t.need = termCount - 1
 	for slower := 0; t.need > 0; t.need-- {
-		slower += t.suited[t.need]
-		if slower*unsuited > polls {
+		slower += suited[t.need]
+		if slower*unsuited > mounts {
 			break
 		}
 	}
-	t.suited, t.counted = [termCount]int{}, time.Now()
+	clear(t.slow)
+	t.counted = time.Now()
 	return shortestTerm << t.need
 }
 
@@ -99,8 +100,8 @@ func (b *Board) Tell(poll *api.Poll, notice *api.Notice) {
 		}
 		return
 	}
-	if ms := poll.GetReadMs(); ms > 0 {
-		t.suited[indexOf(lookupsPerTerm*time.Duration(ms)*time.Millisecond)]++
+	if i := indexOf(lookupsPerTerm * time.Duration(poll.GetReadMs()) * time.Millisecond); i > 0 {
+		t.slow[notice.GetLease()] = i
 	}
 	if b.settled != 0 {
 		t.noteTold(t.current)

@@ -16,7 +16,7 @@ import (
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 )
 
-// areaDirectories bounds the directories in an area that is wider than one directory's parent.
+// areaDirectories bounds the directories in an area that is announced for the sake of one.
 const areaDirectories = 512
 
 // startAnnouncing gives an epoch, which has its table of read leases, its board.
@@ -98,9 +98,9 @@ func comesInSeries(step *plan.Step) bool {
 	return step.Op.GetUpdate() != nil || step.Op.GetRemove() != nil && !step.Op.GetRemove().GetRecursive()
 }
 
-// areaAround returns a directory's parent, or the highest small one above that. It goes up to "/" only from there.
+// areaAround returns the highest small directory above dir, but for "/". If there is none, it returns dir.
 func areaAround(e *namespace.Editor, dir string) string {
-	area := path.Dir(dir)
+	area := dir
 	for above := path.Dir(area); above != "/"; above = path.Dir(above) {
 		found, err := e.Identify(above)
 		if err != nil || found.Dirs > areaDirectories {

@@ -141,6 +141,20 @@ var vouchingCases = map[string]func(*world, *mount){
 		committest.Pass(10 * time.Second)
 		w.expectAnnounced(op("mv /y /x"))
 	},
+	"one slow mount among many lengthens no term": func(w *world, m *mount) {
+		for range 10 {
+			w.mount(lease.Options{})
+		}
+		m.delay.Store(int64(shortestTerm))
+		for range 30 {
+			_, _ = m.walk("/f")
+		}
+		w.expectAnnounced(op("mv /x /y"))
+	},
+	"a mode at the top leaves the rest vouched for": func(w *world, m *mount) {
+		w.expectAnnounced(chmod("/x", 0o700))
+		m.expectReads(1, "/a/b/c")
+	},
 	"vouching goes on through two failovers": func(w *world, m *mount) {
 		for range 2 {
 			w.failOver()
