@@ -1,11 +1,11 @@
-# Announcing moves: built, measured, and not in this release
+# Announcing moves: the first design, which was lost
 
 Announcements were built, with a faster committer and much else, on a line of work that failed CI twice and was never merged. **That code is lost,** so nothing here can be run again from this repository.
-The figures are from our notes. They are kept because they say what the design gives, and what it does not, before anybody builds it a second time.
+The figures are from our notes. [A simpler design](announcements-built.md) has since been built, with about the same count of reads.
 
 ## The design
 
-Today a mount asks the committer for a lease on each directory that it wants to remember, and a move recalls those. A thin mount seldom returns to a directory, so it makes about five reads in turn for an operation.
+Without them a mount asks the committer for a lease on each directory that it wants to remember, and a move recalls those. A thin mount seldom returns to a directory, so it makes about five reads in turn for an operation.
 With announcements nobody records who holds a directory. A move is first announced in the log, and is applied one short term later. Every lookup's answer brings the announcements since the last,
 and so vouches for all else that the mount knows. It also brings nearby directories.
 
@@ -40,4 +40,4 @@ No answer was wrong in any of these runs.
 - **Everybody pays for each move.** Others' moves cost a mount 0.35 reads an operation, even after announcements were narrowed.
 - **A few starved servers decide the p99,** since a mount stays with its server. Such a server now [sends its clients away](where-the-time-goes.md#a-starved-server).
 - **The first run on new virtual machines was the worst each time.** Treat it as a warm-up.
-- **A long line of unmerged work is a risk of its own.** The first refusal came from a test that failed by chance. The second one's output is lost, and no whole run of ours had passed on that commit. This release therefore took only bounded gains inside the present design.
+- **A long line of unmerged work is a risk of its own.** The first refusal came from a test that failed by chance. The second one's output is lost, and no whole run of ours had passed on that commit. The next release therefore took only bounded gains inside the present design.

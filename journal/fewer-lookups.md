@@ -95,5 +95,5 @@ With 400 files on the `calm` store, in three pairs of runs, `tar -x` and `git cl
 | reads | why they stay |
 |---|---|
 | 0.5 for the name that a create, `mkdir` or rename is about to take | A lookup does not say that a create will follow, so it must be answered truly. |
-| 1.3 to 1.7 for directories never seen, in runs that are being written | A grant comes too late for a first walk. Answering from what came with the lookup above would rest a *name* on the guess that the call is the same. Outside subtrees only a promise to all mounts, as by announcing moves, can remove these. |
+| 1.3 to 1.7 for directories never seen, in runs that are being written | A grant comes too late for a first walk. Answering from what came with the lookup above would rest a *name* on the guess that the call is the same. Outside subtrees only a promise to all mounts, as by [announcing moves](announcements-built.md), can remove these. |
 | a lookup of a directory that this mount has just made | It is one read in 70 operations. Asking for it at once would have a quick rename or `rmdir` of it wait for a recall. |
