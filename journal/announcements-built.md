@@ -16,7 +16,7 @@ Among 4,000 mounts an operation made 4.6 server reads in turn. A grant of a plac
 
 The stored format is as it was. The announcements are one row of the catalog, which earlier releases replay and ignore. Such a committer recalls `/` before it moves a directory, and its notices tell no term, so mounts forget what was vouched for.
 
-It is on only from 32 mounts. Fewer mounts return to their paths, and gain little for the 140 ms that a directory's rename then costs.
+It is on only from 32 mounts. We chose that number without measuring: with few mounts, the 140 ms that a directory's rename then costs seemed the worse bargain.
 
 ## What each part gains
 
@@ -57,8 +57,8 @@ One mount with `--allow-other`, and `--crowd=1` against the default, side by sid
 
 - **That youth alone would spare `tar`.** It sets a directory's mode when it leaves it, which is seconds after it made it. Areas do that work. Youth only spares temporary directories.
 - **That a directory is young if it was lately attached.** A busy run is moved every few seconds, and would never have been vouched for. Its birth counts instead, with those of all above it.
-- **That fewer places would mean fewer polls.** There were more, and more reads: the directories near the top then never became places in time.
-- **That an announcement could end with its epoch.** Epochs that were shorter than a commit and a term then starved a move. Now the next epoch keeps it, and a server keeps the time that it has waited.
+- **That fewer places would mean fewer polls.** There were more, and more reads: a mount then got the way to its own task as places one directory at a time.
+- **That an announcement could end with its epoch.** Epochs that are shorter than a commit and a term would starve a move. Now the next epoch keeps it, and a server keeps the time that it has waited.
 - **That the term could follow the polls that report a time.** One slow mount among idle ones would have made every move wait 1.6 s. It follows nine in ten of all mounts.
 - **That the simulation's stuck moves were this design's.** With two rival committers, 16 of 372 crowded schedules never ended, and 4 of those 16 did not with vouching off either. The one that we traced waited for recalls: no epoch lasted the 4 s that end a departed holder's lease. Crowded schedules now have no rival.
 
