@@ -58,6 +58,7 @@ func (t *Table) Inherit(rows catalog.Catalog) {
 			t.unknownSubtrees[h.orders[0]] = true
 		}
 		h.state, h.listed = live, true
+		h.heededFrom = t.applied
 		h.inheritAbsence(row.Value)
 		t.unknown[h.orders[0]] = true
 		t.reachable = t.start

@@ -76,6 +76,33 @@ var stories = map[string]func(*world){
 			w.Errorf("it gave %v, in %d requests", answer, m.stats.Load()-before)
 		}
 	},
+	"a place covers what was read before its grant, unless a directory on its way has changed since": func(w *world) {
+		m := w.holder("/x")
+		for change, covered := range map[string]bool{
+			"put /a/b/c/file; mv /a/b/c/file /a/b/c/moved; mkdir /y; rm /y": true,
+			"mv /a /old; mkdir /a/b/c -p":                                   false,
+		} {
+			w.committer().Do("mv /a /z; mv /z /a") // The mount holds nothing there.
+			_, _ = m.walk("/a/b/c")
+			w.committer().Do("%s", change)
+			m.WorksIn("/a/b/c")
+			committest.Pass(promptly)
+			if answer, _ := m.Lookup(w.Context(), w.root, "a"); answer.Leased != covered {
+				w.Errorf("after %s the mount found %v", change, answer)
+			}
+		}
+	},
+	"after a move above it, the way to a mount's last write costs few requests": func(w *world) {
+		way := strings.Repeat("/d", 10)
+		w.committer().Do("mkdir /a%s -p", way)
+		m := w.holder("/a" + way)
+		m.WorksIn("/a" + way)
+		w.committer().Do("mv /a /z")
+		before := m.stats.Load()
+		if answer, _ := m.walk("/z" + way); !answer.Leased || m.stats.Load() > before+4 {
+			w.Errorf("it gave %v, in %d requests", answer, m.stats.Load()-before)
+		}
+	},
 	"a directory that rides along is named by the parent that it has then": func(w *world) {
 		m := w.holder("/x")
 		old, _ := m.walk("/a")

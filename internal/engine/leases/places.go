@@ -62,18 +62,22 @@ func (t *Table) afterBatch() uint64 {
 	return t.applied
 }
 
-// Held reports whether some mount may hold a place at or beneath a path. It asks mayBeDirectory only while
-// there are holders whose places this epoch does not know.
+// Held is told of each path at which a write of the batch would break places. It reports whether some mount may hold one
+// at or beneath that path. A place vouches only for a directory.
 func (t *Table) Held(path string, mayBeDirectory func() bool) bool {
-	t.mu.RLock()
-	held, unknown := false, len(t.unknown) > 0
+	if !mayBeDirectory() {
+		return false
+	}
 	key := keyOf(path)
+	t.displaced.slot(key).Store(t.applied + 1)
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	held := false
 	t.grants.AscendGreaterOrEqual(grant{key: key}, func(g grant) bool {
 		held = strings.HasPrefix(g.key, key)
 		return false
 	})
-	t.mu.RUnlock()
-	return held || unknown && mayBeDirectory()
+	return held || len(t.unknown) > 0
 }
 
 // grant gives a place with the notice that is being made, unless there is a reason not to.

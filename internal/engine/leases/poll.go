@@ -214,13 +214,13 @@ func (t *Table) answer(ctx context.Context, polls []*poll, slow *sync.WaitGroup)
 	slow.Go(func() {
 		version := t.afterBatch()
 		for p, n := range granting {
-			n.Version = version
+			n.Version = t.coveredFrom(n, version)
 			p.done(n, nil)
 		}
 	})
 }
 
-// notice makes the answer to a poll, but for the version of its grants.
+// notice makes the answer to a poll, but the version of its grants has yet to be raised.
 func (t *Table) notice(p *poll) *api.Notice {
 	t.noticing.Lock()
 	defer t.noticing.Unlock()
@@ -232,7 +232,7 @@ func (t *Table) notice(p *poll) *api.Notice {
 	}
 	h.serial++
 	h.lastNotice = time.Now()
-	n := &api.Notice{Lease: h.lease, Serial: h.serial, TermMs: uint32(p.term.Milliseconds())}
+	n := &api.Notice{Lease: h.lease, Serial: h.serial, TermMs: uint32(p.term.Milliseconds()), Version: h.heededFrom}
 	n.Lapsed = t.hasEnded(p.named)
 	n.Quiet = t.past.before(t.cfg.Quiet)
 	n.Published = t.cfg.Published()

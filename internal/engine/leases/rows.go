@@ -106,6 +106,7 @@ func (t *Table) addRows(ctx context.Context, rows map[*holder]*catalog.ReadLease
 		}
 		if h.state == listing && !h.listedAbsent {
 			h.listed = true
+			h.heededFrom = max(h.heededFrom, t.cfg.Published())
 			h.state = live
 			t.release(h)
 		}

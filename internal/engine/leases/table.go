@@ -6,7 +6,7 @@
 // is a model of these rules.
 //
 // Invariants:
-//   - A place covers only reads that hold every batch which was begun before it was granted.
+//   - A place covers only reads that hold every write which could break it, of the batches begun before its grant.
 //   - No place is granted where a write is waiting, so no write starves.
 //   - A lease has a row in the catalog before its holder hears of it. Places are only in this table, which lasts one
 //     epoch. So the next epoch takes each listed mount to hold every directory, and recalls "/" from it.
@@ -22,6 +22,7 @@ package leases
 
 import (
 	"context"
+	"hash/maphash"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -69,9 +70,10 @@ type Table struct {
 	start time.Time
 	count atomic.Int64 // This is the number of holders, so that a write takes no lock while there are none.
 
-	applying sync.Mutex // It is held while a batch is filled, and is taken before mu.
-	applied  uint64     // This is the newest version, published or not.
-	past     past
+	applying  sync.Mutex // It is held while a batch is filled, and is taken before mu.
+	applied   uint64     // This is the newest version, published or not.
+	past      past
+	displaced displaced
 	// lastEpochStart is the first version of the last epoch that committed before this one, or 0 if that is not known.
 	lastEpochStart uint64
 
@@ -123,8 +125,10 @@ type holder struct {
 	state  state
 	listed bool // It has been live.
 	absence
-	until  time.Time // By its own clock, the mount uses the lease no longer than this.
-	expiry *time.Timer
+	// Writes tell the table nothing while it has no holder. All that are after this version have.
+	heededFrom uint64
+	until      time.Time // By its own clock, the mount uses the lease no longer than this.
+	expiry     *time.Timer
 
 	// Notices are numbered from a random start, so that the serials of another epoch or lease acknowledge nothing.
 	first, serial uint64
@@ -151,7 +155,7 @@ type order struct {
 func New(cfg Config, version uint64) *Table {
 	t := &Table{
 		subtrees: map[string]map[*holder]bool{}, restless: map[string]restless{}, unknownSubtrees: map[*order]bool{},
-		cfg: cfg, start: time.Now(), applied: version,
+		cfg: cfg, start: time.Now(), applied: version, displaced: displaced{seed: maphash.MakeSeed()},
 		holders: map[uint64]*holder{}, byClient: map[string]*holder{}, byToken: map[string]int{},
 		grants: btree.NewG(32, grant.less), unknown: map[*order]bool{}, recalls: map[string]*Recall{},
 		due: newWorklist[*poll](), unlisted: newWorklist[*holder](),

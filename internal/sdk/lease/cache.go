@@ -8,7 +8,7 @@
 // Invariants:
 //   - The clock is read after a lookup has come, and a term counts from before its poll was sent. So no pause of
 //     this process, wherever it falls, extends the lease.
-//   - A place covers only what was read at the version of its grant, or later.
+//   - A place covers only what was read at the version that its grant names, or later.
 //   - A notice's recalls are obeyed before its term is used, and before any poll or write says that it was seen.
 //     Places that outlast a new committer's recall are the exception: see keep.go.
 package lease
@@ -70,6 +70,7 @@ type Cache struct {
 	byName   map[name]*place
 	held     *btree.BTreeG[*place] // These have been granted, and are in the order of their paths.
 	early    []*place              // These were granted after their answers were read, and wait for a request to ride with.
+	ways     map[string]way        // These are by the ids of recalled directories.
 	uses     uint64                // This counts the answers that places have given.
 	question map[uint64]bool       // For each question that the committer may still wait for, whether it has been answered.
 
@@ -97,10 +98,11 @@ type name struct{ dir, name string }
 // place is a path at which a directory has been found, and the last answer that showed it.
 type place struct {
 	path   string
-	since  uint64 // This is the version of the grant, or 0 if there is none.
-	asked  bool   // A poll is to ask for it, or is doing so.
-	used   bool   // It has been looked up since the last sweep.
-	use    uint64 // This is Cache.uses as of its last answer.
+	since  uint64    // This is the version of the grant, or 0 if there is none.
+	asked  bool      // A poll is to ask for it, or is doing so.
+	used   bool      // It has been looked up since the last sweep.
+	use    uint64    // This is Cache.uses as of its last answer.
+	worked time.Time // The mount last added a name at or beneath it then.
 	answer Answer
 	names  []name // These lead to it.
 
@@ -129,7 +131,7 @@ func Start(c Conn, options Options) *Cache {
 	ctx, stop := context.WithCancel(context.Background())
 	cache := &Cache{
 		conn: c, options: options, stop: stop, news: make(chan struct{}, 1), lease: &term{},
-		byPath: map[string]*place{}, byName: map[name]*place{}, question: map[uint64]bool{},
+		byPath: map[string]*place{}, byName: map[name]*place{}, question: map[uint64]bool{}, ways: map[string]way{},
 		held: btree.NewG(8, func(a, b *place) bool { return a.path < b.path }),
 		asks: rate.NewLimiter(asksPerSecond, asksAtOnce), swept: time.Now(),
 	}
@@ -248,6 +250,7 @@ func (c *Cache) noteDirectory(n name, answer Answer) {
 	}
 	p.used = true
 	c.show(p, n, answer)
+	c.followWay(answer.Found)
 }
 
 // want has a place asked for with the next poll that has room, unless it is held or has been asked for.
@@ -263,8 +266,14 @@ func (c *Cache) want(p *place) {
 func (c *Cache) WorksIn(dir string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	now := time.Now()
 	for above := range wayTo(dir) {
-		if p := c.byPath[above]; p != nil && p.since == 0 && !p.asked {
+		p := c.byPath[above]
+		if p == nil {
+			continue
+		}
+		p.worked = now
+		if p.since == 0 && !p.asked {
 			c.want(p)
 			c.askSoon()
 		}

@@ -45,12 +45,14 @@ func (c *Cache) Close() {
 }
 
 // askSoon has a poll sent for what is wanted.
-func (c *Cache) askSoon() {
+func (c *Cache) askSoon() { c.askAfter(gather) }
+
+func (c *Cache) askAfter(delay time.Duration) {
 	if c.willAsk {
 		return
 	}
 	c.willAsk = true
-	time.AfterFunc(max(gather, c.asks.Reserve().Delay()), func() {
+	time.AfterFunc(max(delay, c.asks.Reserve().Delay()), func() {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		c.mayAsk = true
@@ -230,6 +232,7 @@ func (c *Cache) lingering(top string) <-chan struct{} {
 // recall gives up the places at and beneath a path. If the kernel has names there, polls acknowledge that only once
 // those have expired. The write waits until then, so the places are used until then too, but not given to the kernel.
 func (c *Cache) recall(ctx context.Context, top string) {
+	c.rememberWay(top)
 	expired := c.lingering(top)
 	if planted.On(planted.SkipKernelWait) {
 		expired = nil

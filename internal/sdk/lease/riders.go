@@ -90,7 +90,7 @@ func (c *Cache) lastUsedBeneath(dir string, test func(*place) bool) (paths []str
 	return paths
 }
 
-// awaitRide has the next request read a place again, if its grant does not cover its answer. On a busy tree few do.
+// awaitRide has the next request read a place again, if its grant does not cover its answer.
 func (c *Cache) awaitRide(p *place) {
 	if !p.covered() && len(c.early) < api.MaxPlaces {
 		c.early = append(c.early, p)

@@ -1,0 +1,73 @@
+package lease
+
+// When a directory is moved with a job at work beneath it, the job's mount loses the whole way there, and would walk
+// it again with a request or two for each name. So the mount remembers that way, by the id of the recalled directory.
+// When a lookup finds that id at another path, the way is asked for at once, and read with the next request.
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/coppicefs/coppice/api"
+)
+
+// workedFor is how long after a write the mount expects another in that directory.
+const workedFor = 30 * time.Second
+
+// way is the directories that were in use at and beneath a recalled one, by their paths from there.
+type way struct {
+	from     string
+	paths    []string
+	recalled time.Time
+}
+
+// rememberWay comes before the places at and beneath a path are given up.
+func (c *Cache) rememberWay(top string) {
+	p := c.byPath[top]
+	if p == nil || top == "/" || time.Since(p.worked) > workedFor {
+		return
+	}
+	var worked []*place
+	c.held.AscendGreaterOrEqual(&place{path: top + "/"}, func(beneath *place) bool {
+		within := api.Within(beneath.path, top)
+		if within && time.Since(beneath.worked) <= workedFor {
+			worked = append(worked, beneath)
+		}
+		return within
+	})
+	slices.SortStableFunc(worked, func(a, b *place) int { return b.worked.Compare(a.worked) })
+	w := way{from: top, paths: []string{""}, recalled: time.Now()}
+	for _, beneath := range worked[:min(len(worked), maxEarly-1)] {
+		w.paths = append(w.paths, strings.TrimPrefix(beneath.path, top))
+	}
+	maps.DeleteFunc(c.ways, func(_ string, w way) bool { return time.Since(w.recalled) > workedFor })
+	if len(w.paths) > 1 && len(c.ways) < fewPlaces {
+		c.ways[string(p.answer.Found.GetEntry().GetId())] = w
+	}
+}
+
+// followWay is for a directory that a lookup has found.
+func (c *Cache) followWay(dir *api.Found) {
+	id := string(dir.GetEntry().GetId())
+	w, remembered := c.ways[id]
+	if !remembered || dir.GetPath() == w.from { // The move may still be waiting for others.
+		return
+	}
+	delete(c.ways, id)
+	for _, beneath := range w.paths {
+		path := dir.GetPath() + beneath
+		if len(c.byPath) >= maxKnown || len(path) > api.MaxPath {
+			break
+		}
+		if c.byPath[path] == nil {
+			c.byPath[path] = &place{path: path, used: true}
+		}
+		p := c.byPath[path]
+		p.worked = time.Now()
+		c.want(p)
+		c.awaitRide(p)
+	}
+	c.askAfter(0)
+}
