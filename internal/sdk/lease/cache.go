@@ -250,7 +250,7 @@ func (c *Cache) noteDirectory(n name, answer Answer) {
 	}
 	p.used = true
 	c.show(p, n, answer)
-	c.followWay(answer.Found)
+	c.followWay(p)
 }
 
 // want has a place asked for with the next poll that has room, unless it is held or has been asked for.
