@@ -64,6 +64,17 @@ var stories = map[string]func(*world){
 			}
 		}
 	},
+	"any request renews the times on the way to the mount's last write": func(w *world) {
+		m := w.mount(lease.Options{Times: time.Second})
+		m.warm("/a/b/c")
+		m.WorksIn("/a/b/c")
+		committest.Pass(time.Second)
+		began := time.Now()
+		_, _ = m.walk("/none")
+		if got, _ := m.walk("/a/b/c"); !got.Leased || !got.Asked.Equal(began) {
+			w.Errorf("it gave %v", got)
+		}
+	},
 	"after a write and any other request, the way to the write costs nothing": func(w *world) {
 		m := w.holder("/x")
 		_, _ = m.walk("/a/b/c")
@@ -92,15 +103,18 @@ var stories = map[string]func(*world){
 			}
 		}
 	},
-	"after a move above it, the way to a mount's last write costs few requests": func(w *world) {
+	"after a recall above it, the way to a mount's last write costs few requests": func(w *world) {
 		way := strings.Repeat("/d", 10)
 		w.committer().Do("mkdir /a%s -p", way)
 		m := w.holder("/a" + way)
 		m.WorksIn("/a" + way)
-		w.committer().Do("mv /a /z")
-		before := m.stats.Load()
-		if answer, _ := m.walk("/z" + way); !answer.Leased || m.stats.Load() > before+4 {
-			w.Errorf("it gave %v, in %d requests", answer, m.stats.Load()-before)
+		for _, c := range []struct{ change, top string }{{"rm /a", "/a"}, {"mv /a /z", "/z"}} { // The first is refused.
+			committest.Pass(time.Second)
+			w.send(committest.Write("%s", c.change))
+			before := m.stats.Load()
+			if answer, _ := m.walk(c.top + way); !answer.Leased || m.stats.Load() > before+4 {
+				w.Errorf("after %s it gave %v, in %d requests", c.change, answer, m.stats.Load()-before)
+			}
 		}
 	},
 	"a directory that rides along is named by the parent that it has then": func(w *world) {
