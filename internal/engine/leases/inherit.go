@@ -55,7 +55,7 @@ func (t *Table) Inherit(rows catalog.Catalog) {
 		h.quiet, h.wantedQuiet = quiet, quiet
 		t.unknownQuiet.Store(max(quiet, t.unknownQuiet.Load()))
 		if quiet > 0 {
-			t.unknownSubtrees[h.orders[0]] = true
+			t.unknownSubtrees[h.orders[0]] = quiet
 		}
 		h.state, h.listed = live, true
 		h.heededFrom = t.applied
@@ -89,6 +89,22 @@ func (t *Table) recallPast(rows catalog.Catalog, quiet uint64) {
 	steps = append(steps, step{ended: t.start.Add(-t.cfg.Quiet), version: quiet})
 	slices.Reverse(steps)
 	t.past.steps = append(steps, t.past.steps...)
+}
+
+// know is for an order that has been acknowledged. When few holders are left, they are likely to be dead, and then only
+// their own quiet holds writes up.
+func (t *Table) know(o *order) {
+	const few = 64
+	delete(t.unknown, o)
+	delete(t.unknownSubtrees, o)
+	if len(t.unknownSubtrees) > few {
+		return
+	}
+	var highest uint64
+	for _, quiet := range t.unknownSubtrees {
+		highest = max(highest, quiet)
+	}
+	t.unknownQuiet.Store(highest)
 }
 
 // mayKeep returns how many places a poll's client may ask for again, in answer to an order that it has not heard.

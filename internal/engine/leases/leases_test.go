@@ -462,6 +462,16 @@ var stories = map[string]func(*world){
 		w.expectWait(0, promptly, op("put /x/second"), op("mkdir /x/y/z -p"))
 		w.expectWait(3*time.Second, longest, op("mkdir /a/none/deeper -p"))
 	},
+	"those are the directories that were quiet for that mount, and not for others": func(w *world) {
+		dead := w.reader("/a/none")
+		w.committer().Do("put /x/first")
+		w.reader("/x/none")
+		dead.cut.Store(true)
+		w.failOver()
+		committest.Pass(promptly)
+		w.expectWait(0, promptly, op("put /x/second"))
+		w.expectWait(3*time.Second, longest, op("put /a/none"))
+	},
 	"that holds for writes that are applied side by side": func(w *world) {
 		m := w.reader("/a/none")
 		w.committer().Do("put /x/first")

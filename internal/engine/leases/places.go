@@ -176,11 +176,7 @@ func (t *Table) acknowledge(h *holder, o *order) {
 	if o.serial != 0 {
 		t.revoke(h, o.recall, o.serial-1)
 	}
-	delete(t.unknown, o)
-	delete(t.unknownSubtrees, o)
-	if len(t.unknownSubtrees) == 0 {
-		t.unknownQuiet.Store(0)
-	}
+	t.know(o)
 	close(o.done)
 }
 

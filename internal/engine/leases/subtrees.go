@@ -161,7 +161,7 @@ func (t *Table) revokeSubtree(h *holder, key string) {
 }
 
 func (t *Table) recallSubtrees(key string) *Recall {
-	r := &Recall{table: t, key: key, above: true, orders: slices.Collect(maps.Keys(t.unknownSubtrees))}
+	r := &Recall{table: t, key: key, above: true}
 	if len(t.restless) > maxRestless {
 		maps.DeleteFunc(t.restless, func(_ string, r restless) bool { return r.writes == 0 })
 	}
@@ -170,6 +170,9 @@ func (t *Table) recallSubtrees(key string) *Recall {
 		for h := range t.subtrees[above] {
 			r.orders = append(r.orders, t.recallFrom(h, above[:max(len(above)-1, 1)]))
 		}
+	}
+	if len(r.orders) == 0 { // Otherwise the write's next attempt tells whether it has to wait for these too.
+		r.orders = slices.Collect(maps.Keys(t.unknownSubtrees))
 	}
 	return r
 }

@@ -78,7 +78,7 @@ type Table struct {
 	lastEpochStart uint64
 
 	// These let most writes pass without the mutex. They change under it.
-	unknownQuiet   atomic.Uint64              // This is the highest quiet of the holders of earlier epochs, while any is unknown.
+	unknownQuiet   atomic.Uint64              // This is the highest quiet of the holders in unknownSubtrees, or more.
 	subtreeLengths [maxPlace + 2]atomic.Int32 // It counts the keys of subtrees by their length.
 	// A key is added to subtrees, or removed, under this too. Writes take only this, since polls keep mu busy.
 	subtreeKeys sync.RWMutex
@@ -96,8 +96,8 @@ type Table struct {
 	recalls  map[string]*Recall
 	subtrees map[string]map[*holder]bool // These are by key.
 	restless map[string]restless         // These keys are not granted as subtrees.
-	// These are those of unknown whose holders may have subtrees.
-	unknownSubtrees map[*order]bool
+	// These are those of unknown whose holders may have subtrees, each with its quiet.
+	unknownSubtrees map[*order]uint64
 	due             worklist[*poll]
 	unlisted        worklist[*holder] // Their rows are to be added or removed.
 
@@ -154,7 +154,7 @@ type order struct {
 // New returns the table of an epoch that has just taken over at a version. Call Inherit next, and then Run.
 func New(cfg Config, version uint64) *Table {
 	t := &Table{
-		subtrees: map[string]map[*holder]bool{}, restless: map[string]restless{}, unknownSubtrees: map[*order]bool{},
+		subtrees: map[string]map[*holder]bool{}, restless: map[string]restless{}, unknownSubtrees: map[*order]uint64{},
 		cfg: cfg, start: time.Now(), applied: version, displaced: displaced{seed: maphash.MakeSeed()},
 		holders: map[uint64]*holder{}, byClient: map[string]*holder{}, byToken: map[string]int{},
 		grants: btree.NewG(32, grant.less), unknown: map[*order]bool{}, recalls: map[string]*Recall{},
