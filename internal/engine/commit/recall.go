@@ -236,10 +236,29 @@ func (b *batch) setAsideForMounts(p *pending) bool {
 		}
 	}
 	paths := b.leasedPaths(b.draft.Tree, p)
-	if len(paths) > 0 {
+	cold := func(c leases.Conflict) bool {
+		_, err := b.draft.Tree.Identify(c.Path)
+		return errors.Is(err, block.ErrCold)
+	}
+	switch {
+	case !p.lookedUp && slices.ContainsFunc(paths, cold):
+		seq.parkToLookUp(b.ctx, p)
+	case len(paths) > 0:
 		seq.parkToRecall(b.ctx, p, paths)
 	}
 	return len(paths) > 0
+}
+
+// parkToLookUp fetches the blocks on the paths of p, once. Without them it would be taken to break any place that a
+// new committer does not know, and wait for every mount.
+func (seq *sequencer) parkToLookUp(ctx context.Context, p *pending) {
+	p.lookedUp = true
+	seq.parkUntil(ctx, p, func() *api.Error {
+		ctx, cancel := context.WithTimeout(ctx, inheritTimeout)
+		defer cancel()
+		seq.lookUp(ctx, p)
+		return nil
+	})
 }
 
 func (seq *sequencer) parkToRecall(ctx context.Context, p *pending, paths []leases.Conflict) {
