@@ -64,6 +64,17 @@ var stories = map[string]func(*world){
 			}
 		}
 	},
+	"any request renews the times on the way to the mount's last write": func(w *world) {
+		m := w.mount(lease.Options{Times: time.Second})
+		m.warm("/a/b/c")
+		m.WorksIn("/a/b/c")
+		committest.Pass(time.Second)
+		began := time.Now()
+		_, _ = m.walk("/none")
+		if got, _ := m.walk("/a/b/c"); !got.Leased || !got.Asked.Equal(began) {
+			w.Errorf("it gave %v", got)
+		}
+	},
 	"after a write and any other request, the way to the write costs nothing": func(w *world) {
 		m := w.holder("/x")
 		_, _ = m.walk("/a/b/c")
@@ -74,6 +85,36 @@ var stories = map[string]func(*world){
 		before := m.stats.Load()
 		if answer, _ := m.walk("/a/b/c"); !answer.Leased || m.stats.Load() != before {
 			w.Errorf("it gave %v, in %d requests", answer, m.stats.Load()-before)
+		}
+	},
+	"a place covers what was read before its grant, unless a directory on its way has changed since": func(w *world) {
+		m := w.holder("/x")
+		for change, covered := range map[string]bool{
+			"put /a/b/c/file; mv /a/b/c/file /a/b/c/moved; mkdir /y; rm /y": true,
+			"mv /a /old; mkdir /a/b/c -p":                                   false,
+		} {
+			w.committer().Do("mv /a /z; mv /z /a") // The mount holds nothing there.
+			_, _ = m.walk("/a/b/c")
+			w.committer().Do("%s", change)
+			m.WorksIn("/a/b/c")
+			committest.Pass(promptly)
+			if answer, _ := m.Lookup(w.Context(), w.root, "a"); answer.Leased != covered {
+				w.Errorf("after %s the mount found %v", change, answer)
+			}
+		}
+	},
+	"after a recall above it, the way to a mount's last write costs few requests": func(w *world) {
+		way := strings.Repeat("/d", 10)
+		w.committer().Do("mkdir /a%s -p", way)
+		m := w.holder("/a" + way)
+		m.WorksIn("/a" + way)
+		for _, c := range []struct{ change, top string }{{"rm /a", "/a"}, {"mv /a /z", "/z"}} { // The first is refused.
+			committest.Pass(time.Second)
+			w.send(committest.Write("%s", c.change))
+			before := m.stats.Load()
+			if answer, _ := m.walk(c.top + way); !answer.Leased || m.stats.Load() > before+4 {
+				w.Errorf("after %s it gave %v, in %d requests", c.change, answer, m.stats.Load()-before)
+			}
 		}
 	},
 	"a directory that rides along is named by the parent that it has then": func(w *world) {
@@ -420,6 +461,16 @@ var stories = map[string]func(*world){
 		w.failOver()
 		w.expectWait(0, promptly, op("put /x/second"), op("mkdir /x/y/z -p"))
 		w.expectWait(3*time.Second, longest, op("mkdir /a/none/deeper -p"))
+	},
+	"those are the directories that were quiet for that mount, and not for others": func(w *world) {
+		dead := w.reader("/a/none")
+		w.committer().Do("put /x/first")
+		w.reader("/x/none")
+		dead.cut.Store(true)
+		w.failOver()
+		committest.Pass(promptly)
+		w.expectWait(0, promptly, op("put /x/second"))
+		w.expectWait(3*time.Second, longest, op("put /a/none"))
 	},
 	"that holds for writes that are applied side by side": func(w *world) {
 		m := w.reader("/a/none")
