@@ -2560,9 +2560,11 @@ type TakeLease struct {
 	Nonce uint64                 `protobuf:"fixed64,1,opt,name=nonce" json:"nonce,omitempty"`
 	// Up to MaxLease. A write lease taken for that long lasts as long as trash
 	// does, if that is longer, so that a save which failed can still be made.
-	Seconds       uint32 `protobuf:"varint,2,opt,name=seconds" json:"seconds,omitempty"`
-	Pin           bool   `protobuf:"varint,3,opt,name=pin" json:"pin,omitempty"`
-	Version       uint64 `protobuf:"varint,4,opt,name=version" json:"version,omitempty"` // to pin; 0 for the version that this write makes
+	Seconds uint32 `protobuf:"varint,2,opt,name=seconds" json:"seconds,omitempty"`
+	Pin     bool   `protobuf:"varint,3,opt,name=pin" json:"pin,omitempty"`
+	Version uint64 `protobuf:"varint,4,opt,name=version" json:"version,omitempty"` // to pin; 0 for the version that this write makes
+	// If only some named directories of the version are still kept, the pin is refused as EXPIRED. Without this, it holds those.
+	Whole         bool `protobuf:"varint,5,opt,name=whole" json:"whole,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2623,6 +2625,13 @@ func (x *TakeLease) GetVersion() uint64 {
 		return x.Version
 	}
 	return 0
+}
+
+func (x *TakeLease) GetWhole() bool {
+	if x != nil {
+		return x.Whole
+	}
+	return false
 }
 
 type RenewLease struct {
@@ -3037,12 +3046,13 @@ const file_api_write_proto_rawDesc = "" +
 	"\x0eReleaseVersion\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1c\n" +
-	"\tdirectory\x18\x03 \x01(\tR\tdirectory\"g\n" +
+	"\tdirectory\x18\x03 \x01(\tR\tdirectory\"}\n" +
 	"\tTakeLease\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x18\n" +
 	"\aseconds\x18\x02 \x01(\rR\aseconds\x12\x10\n" +
 	"\x03pin\x18\x03 \x01(\bR\x03pin\x12\x18\n" +
-	"\aversion\x18\x04 \x01(\x04R\aversion\"L\n" +
+	"\aversion\x18\x04 \x01(\x04R\aversion\x12\x14\n" +
+	"\x05whole\x18\x05 \x01(\bR\x05whole\"L\n" +
 	"\n" +
 	"RenewLease\x12$\n" +
 	"\x05lease\x18\x01 \x01(\v2\x0e.coppice.LeaseR\x05lease\x12\x18\n" +

@@ -19,8 +19,9 @@ type Pin struct {
 }
 
 // Pin holds a version (0 for the tree as it is now), and renews the hold in the background.
+// It fails with ErrExpired unless all of the version is still kept. To hold what a directory's name keeps, use View.Hold.
 func (c *Client) Pin(ctx context.Context, version uint64) (*Pin, error) {
-	l, err := c.conn.TakeLease(ctx, &api.TakeLease{Pin: true, Version: version}, conn.LeaseDuration)
+	l, err := c.conn.TakeLease(ctx, &api.TakeLease{Pin: true, Whole: true, Version: version}, conn.LeaseDuration)
 	if err != nil {
 		return nil, err
 	}
@@ -30,9 +31,9 @@ func (c *Client) Pin(ctx context.Context, version uint64) (*Pin, error) {
 	return &Pin{View: c.At(version), version: version, stop: l.KeepPin(version)}, nil
 }
 
-// PinFor holds a version for the given duration, up to api.MaxLease, whatever becomes of this process.
+// PinFor is Pin for the given duration, up to api.MaxLease, whatever becomes of this process.
 func (c *Client) PinFor(ctx context.Context, version uint64, duration time.Duration) error {
-	take := &api.TakeLease{Pin: true, Version: version, Nonce: rand.Uint64(), Seconds: conn.Seconds(duration)}
+	take := &api.TakeLease{Pin: true, Whole: true, Version: version, Nonce: rand.Uint64(), Seconds: conn.Seconds(duration)}
 	// Unlike other leases, this one matters although nobody knows its id.
 	_, err := c.Apply(ctx, &api.Op{Op: &api.Op_TakeLease{TakeLease: take}})
 	return err

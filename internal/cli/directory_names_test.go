@@ -36,6 +36,12 @@ func TestATrimmedNameOutlastsRecoveryAndBackup(t *testing.T) {
 		run(0, "horizon", "gc")
 		_, err = sdk.At(named).Stat(t.Context(), "/runs/scratch")
 	}
+	if _, err := sdk.Pin(t.Context(), named); !errors.Is(err, client.ErrExpired) {
+		t.Errorf("a pin of all that is only kept in part: %v", err)
+	}
+	if err := sdk.PinFor(t.Context(), named, time.Minute); !errors.Is(err, client.ErrExpired) {
+		t.Errorf("a timed pin of all that is only kept in part: %v", err)
+	}
 	check := func() {
 		t.Helper()
 		c.Await(0, (*api.ServerStatus).GetReady)

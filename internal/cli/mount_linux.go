@@ -14,6 +14,7 @@ import (
 	"github.com/coppicefs/coppice/internal/base/frugal"
 	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/frontend/mount"
+	"github.com/coppicefs/coppice/internal/sdk/conn"
 )
 
 func runMount(in *invocation, flags mountFlags) error {
@@ -31,17 +32,20 @@ func runMount(in *invocation, flags mountFlags) error {
 			return err
 		}
 		config.At = version
-		pin, err := in.client.Pin(in.ctx, version)
+		// A directory's name keeps only a part of its version, so this pin does not ask for the whole.
+		c := in.client.Internal().Conn
+		pin, err := c.TakeLease(in.ctx, &api.TakeLease{Pin: true, Version: version}, conn.LeaseDuration)
 		switch {
 		case errors.Is(err, api.Code_NEEDS_UPGRADE): // Nothing is collected until the upgrade.
-			defer in.client.Internal().Conn.PinLater(version)()
+			defer c.PinLater(version)()
 		case err != nil:
 			return err
 		default:
+			stop := pin.KeepPin(version)
 			defer func() {
 				ctx, cancel := context.WithTimeout(context.WithoutCancel(in.ctx), answerTimeout)
 				defer cancel()
-				_ = pin.Release(ctx) // Otherwise it expires.
+				_ = c.ReleasePin(ctx, version, stop) // Otherwise it expires.
 			}()
 		}
 	}

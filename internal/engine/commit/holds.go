@@ -145,6 +145,9 @@ func (tx transaction) takeLease(op *api.TakeLease) error {
 		if err != nil {
 			return err
 		}
+		if op.GetWhole() && len(kept) > 0 {
+			return kept.Check("/")
+		}
 		if lease.Pinned, err = tx.hold(op.GetVersion(), catalog.Leases.Key(key), kept); err != nil {
 			return err
 		}

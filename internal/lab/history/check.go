@@ -47,7 +47,7 @@ type Conditions struct{ History, Trash time.Duration }
 
 // Check judges a history, in which no call may be under way.
 func (h *History) Check(conditions Conditions) []Violation {
-	rules := newRules(h, conditions)
+	rules := newRules(h.records, conditions)
 	_, unexplained := replayed(h.records, rules)
 	return append(rules.check(), unexplained...)
 }
@@ -59,7 +59,7 @@ func (h *History) CheckLinearizable() (violations []Violation, checked bool) {
 		return nil, false
 	}
 	// Eight doubts at once have too many orders to try. So the replay's is tried first, but on no trust.
-	order, _ := replayed(h.records, newRules(h, Conditions{}))
+	order, _ := replayed(h.records, newRules(h.records, Conditions{}))
 	if order != nil && linearizable(following(order, operations(h.records))) == nil {
 		return nil, true
 	}

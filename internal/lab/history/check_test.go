@@ -49,16 +49,10 @@ func (r *Record) by(client int) *Record { r.Client = client; return r }
 
 func expired(at At) *Record { return &Record{Verb: Stat, Path: "/a", At: at, Code: api.Code_EXPIRED} }
 
-// beside notes a write that the clients of another history have made.
-func (h *History) beside(r *Record) *History {
-	h.recorder.namings.begin(r)()
-	return h
-}
-
 // story makes /a and /b in version 2. Then each call takes a second, and follows
 // the one before, unless they are writes of the same version.
 func story(records ...*Record) *History {
-	h := &History{Root: "/", recorder: NewRecorder(), clients: 2, records: append([]*Record{write(2, ok, mkdir("/a"), mkdir("/b"))}, records...)}
+	h := &History{Root: "/", clients: 2, records: append([]*Record{write(2, ok, mkdir("/a"), mkdir("/b"))}, records...)}
 	for i, r := range h.records[1:] {
 		last := h.records[i]
 		r.Call, r.Floor = last.Return+1, max(last.Floor, last.Version)
@@ -75,10 +69,6 @@ func TestCheck(t *testing.T) {
 	nameOfA := &api.Op{Op: &api.Op_NameVersion{NameVersion: &api.NameVersion{Name: "n", Path: "/a"}}}
 	release := &api.Op{Op: &api.Op_ReleaseVersion{ReleaseVersion: &api.ReleaseVersion{Name: "n"}}}
 	pin := &api.Op{Op: &api.Op_TakeLease{TakeLease: &api.TakeLease{Nonce: 1, Pin: true}}}
-	latePin := func() *History {
-		pin := &api.Op{Op: &api.Op_TakeLease{TakeLease: &api.TakeLease{Nonce: 1, Pin: true, Version: 2}}}
-		return story(write(4, ok, pin), expired(At{Number: 2}))
-	}
 	watch := func(through uint64, events ...Event) *Record {
 		return &Record{Verb: Watch, Path: "/", At: At{Number: 2}, Version: through, Events: events}
 	}
@@ -92,8 +82,6 @@ func TestCheck(t *testing.T) {
 		{name: "an unknown write lands late", history: story(unknown(put("/a/f")), stat(5, "/a/f", 0), stat(9, "/a/f", 7))},
 		{name: "an unknown write lands unseen", history: story(unknown(put("/a/f")), write(9, api.Code_CONFLICT, removeAll("/a", 2)).by(1))},
 		{name: "an unknown write never lands", history: story(unknown(put("/a/f")), stat(9, "/a/f", 0))},
-		{name: "a late pin holds only another's directory", history: latePin().beside(write(2, ok, nameOfA))},
-		{name: "a late pin follows a name in doubt", history: latePin().beside(unknown(nameOfA))},
 		{name: "a released name expires", history: story(write(3, ok, name), write(4, ok, release), stat(9, "/f", 0), expired(At{Number: 3}))},
 		{"an unknown write lands twice", story(unknown(put("/f")), write(5, ok, move("/f", "/g")).by(1), stat(9, "/f", 7)), ReadRule, true},
 		{"a write that is no longer awaited lands", story(unknown(put("/f")), write(5, ok, mkdir("/a")), stat(5, "/f", 0), stat(9, "/f", 7)), ReadRule, true},
@@ -112,9 +100,6 @@ func TestCheck(t *testing.T) {
 		{"a name keeps nothing", story(write(3, ok, nameOfA), write(3, ok, removeAll("/a", 2)),
 			stat(3, "/a", 0).at(At{Name: "n"})), HoldRule, false},
 		{"a pinned version expires", story(write(3, ok, pin), expired(At{Number: 3})), HoldRule, false},
-		{"a late pin expires", latePin().beside(write(3, ok, nameOfA)).beside(write(2, ok, name)), HoldRule, false},
-		{"a late pin follows a refused name", latePin().beside(write(2, api.Code_NOT_FOUND, nameOfA)), HoldRule, false},
-		{"a pin in time holds only a directory", story(write(3, ok, pin), expired(At{Number: 3})).beside(write(3, ok, nameOfA)), HoldRule, false},
 		{"a young version expires", story(write(3, ok, put("/f")), write(4, ok, put("/g")), expired(At{Number: 4})), ExpiryRule, false},
 		{"a watch misses a change", story(write(3, ok, put("/f")), watch(3)), WatchRule, false},
 		{"a watch invents a change", story(watch(3, Event{3, api.Event_PUT, "/f", ""})), WatchRule, false},

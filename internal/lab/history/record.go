@@ -15,9 +15,8 @@ import (
 
 // Recorder is what all the histories of one tree share.
 type Recorder struct {
-	start   time.Time
-	newest  atomic.Uint64
-	namings namings
+	start  time.Time
+	newest atomic.Uint64
 
 	Operations   atomic.Uint64 // that were answered, with success or a refusal
 	Acknowledged atomic.Uint64 // writes that were applied
@@ -92,9 +91,7 @@ func (c *Client) record(r *Record, call func() error) *Record {
 // Write commits a transaction. Its files must have a tag as their mtime and
 // Body as their bytes, and its leases must outlast the run.
 func (c *Client) Write(ctx context.Context, ops ...*api.Op) *Record {
-	recorder := c.history.recorder
-	r := &Record{Verb: Write, Ops: ops, Floor: recorder.newest.Load()}
-	defer recorder.namings.begin(r)()
+	r := &Record{Verb: Write, Ops: ops}
 	return c.record(r, func() (err error) {
 		r.Version, err = c.SDK.Apply(ctx, ops...)
 		return err

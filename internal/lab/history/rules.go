@@ -28,15 +28,12 @@ type hold struct {
 
 func (h hold) covers(r *Record) bool { return h.from < r.Call && r.Return < h.until }
 
-func newRules(history *History, conditions Conditions) *rules {
-	rules := &rules{Conditions: conditions, records: history.records}
-	for _, r := range history.records {
+func newRules(records []*Record, conditions Conditions) *rules {
+	rules := &rules{Conditions: conditions, records: records}
+	for _, r := range records {
 		for _, op := range r.Ops {
 			name, pin := op.GetNameVersion(), op.GetTakeLease()
-			// A pin that comes after the history has passed its version holds only what is still kept of that.
-			late := pin.GetVersion() != 0 && rules.older(pin.GetVersion(), r, rules.History)
-			partial := late && history.recorder.namings.mayHave(pin.GetVersion())
-			if r.Code == ok && (name != nil || pin.GetPin() && !partial) {
+			if r.Code == ok && (name != nil || pin.GetPin()) {
 				h := hold{name.GetName(), name.GetPath(), pin.GetNonce(), cmp.Or(name.GetVersion(), pin.GetVersion(), r.Version), r.Return, math.MaxInt64}
 				rules.holds = append(rules.holds, h)
 			}

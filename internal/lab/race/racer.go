@@ -161,7 +161,7 @@ func (c *racer) hold(ctx context.Context, purpose string, version uint64) hold {
 		release := &api.Op{Op: &api.Op_ReleaseVersion{ReleaseVersion: &api.ReleaseVersion{Name: name}}}
 		return hold{history.At{Name: name}, cmp.Or(version, r.Version), release}
 	}
-	lease := c.lease(ctx, &api.TakeLease{Pin: true, Version: version})
+	lease := c.lease(ctx, &api.TakeLease{Pin: true, Whole: true, Version: version})
 	if lease == nil {
 		return hold{}
 	}

@@ -192,7 +192,9 @@ func (c *check) pin(ctx context.Context) (release func(), err error) {
 		defer cancel()
 		return c.Commit(ctx, op)
 	}
-	take := &api.TakeLease{Nonce: commitlog.Nonce(), Seconds: uint32(pinLifetime.Seconds()), Pin: true, Version: c.state.Base}
+	take := &api.TakeLease{
+		Nonce: commitlog.Nonce(), Seconds: uint32(pinLifetime.Seconds()), Pin: true, Whole: true, Version: c.state.Base,
+	}
 	version, err := commit(ctx, &api.Op{Op: &api.Op_TakeLease{TakeLease: take}})
 	if err != nil {
 		return nil, err
