@@ -20,7 +20,7 @@ They were stopped or cut off for up to 6 s, while one to three committers in a r
 
 | attacked | result |
 |---|---|
-| 9 runs with 332 faults of the committer: both rules, a hostile and a slow store, and in five of them servers of either release at each start | No stale answer in 990,000 reads beside 14,000 changes. Three runs had grants that cover earlier answers. |
+| 9 runs with 291 faults of the committer: both rules, a hostile and a slow store, and in five of them servers of either release at each start | No stale answer in 990,000 reads beside 14,000 changes. Three runs had grants that cover earlier answers. |
 | the checker itself, with `keep-refused` and `cover-old-answers` planted | It caught both. |
 | either release's `recover` from an earlier bucket, with one mount stopped through it and a failover | The undone directories were gone. |
 | `backup restore` under running mounts | They were denied, and answered nothing from memory. |
