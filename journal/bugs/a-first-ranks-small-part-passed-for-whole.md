@@ -9,7 +9,7 @@
 **Fix.** A displaced part whose first byte is zero counts too. If ranks write different bytes and the survivor has no hole, every other part begins so.
 To keep the holes instead would change how old logs replay. To count any zero would mark every shorter rewrite of a binary file that is still being written.
 
-**Cost.** Such a rewrite is unfinished if the displaced output begins with a zero. Ranks that all write one header, with a short gap after it, are still not recognised.
+**Cost.** Such a rewrite was unfinished if the displaced output began with a zero, until [a second mend](a-rerun-of-an-mp4-was-unfinished.md). Ranks that all write one header, with a short gap after it, are still not recognised.
 
 **Tests.** `mount.TestTheFirstRankLacksASmallPartThatWasSavedBeforeItEmptiedTheFile` and `TestTheFirstRankLacksAPartThatHasOutgrownASmallFile`.
 `TestTheFirstRankLacksASmallPartThatHasItsHeaderToo` is expected to fail.

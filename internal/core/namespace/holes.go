@@ -48,27 +48,43 @@ func (e *Entry) expectSize(size uint64) {
 	}
 }
 
-// sizeIfSparse returns the size of a file that has a hole among its first extents, and otherwise 0.
-// Short holes are stored as zeros, so a first byte that is zero counts too. Every rank's part but the first begins so.
-func (r Reader) sizeIfSparse(file *Entry) (uint64, error) {
+// sizeIfSparse returns the size of a file that has a hole among its first extents. Short holes are stored as zeros, so
+// for another it returns sizeIfGap.
+func (r Reader) sizeIfSparse(file *Entry) (size uint64, _ error) {
 	const maxExtents = 64
-	if file.Form == Small && strings.HasPrefix(file.Data, "\x00") {
-		return file.Size, nil
+	if file.Form == Small {
+		return sizeIfGap(file.Data, file.Size), nil
 	}
 	if file.Form != Large {
 		return 0, nil
 	}
 	looked := 0
 	for x, err := range r.ExtentReader().Range(file.Extents(), 0, file.Size) {
-		if err != nil || x.Kind == extent.Hole || (looked == 0 && strings.HasPrefix(x.Data, "\x00")) {
+		if err != nil || x.Kind == extent.Hole {
 			return file.Size, err
+		}
+		if looked == 0 {
+			size = sizeIfGap(x.Data, file.Size)
 		}
 		looked++
 		if looked == maxExtents {
 			break
 		}
 	}
-	return 0, nil
+	return size, nil
+}
+
+// sizeIfGap returns the least size that reaches past the zeros at the start of a file, or 0 if there are none.
+// The first rank's part lies within the zeros of any other's. A longer file overlaps this one, as a rerun's MP4 does.
+func sizeIfGap(start string, size uint64) uint64 {
+	switch zeros := len(start) - len(strings.TrimLeft(start, "\x00")); zeros {
+	case 0:
+		return 0
+	case len(start):
+		return size
+	default:
+		return uint64(zeros) + 1
+	}
 }
 
 // LeavesGap reports whether a save writes beyond the end of its start, which may be nil, and of its own earlier edits.

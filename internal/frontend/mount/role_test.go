@@ -103,6 +103,7 @@ var ownerStories = map[string]struct{ steps, tree, inTrash string }{
 	"a locker that overwrites all of a live job":            {"a trunc; b trunc; b 0 BB; b sync; a lock; a 0 A; a 1 A; a close!; b 2 B; b close", "AAB?", ""},
 	"a rival that overwrites the locker, and closes":        {"a trunc; b trunc; b 0 BB; b sync; a lock; a 0 A; a 1 A; a sync; b 1 B; b close; a close!", "AB?", "AA?"},
 	"a rival that adds to the locker, and closes":           {"a trunc; b trunc; b 0 BB; b sync; a lock; a 0 A; a 1 A; b 2 B; b close; a close!", "AAB?", "BBB"},
+	"a shorter rerun of a file that begins with a zero":     {"a trunc; a 0 .AAA; a sync; b trunc; b 0 .B; b close; a close~", ".B", ".AAA"},
 	"a locker that cuts what it has not overwritten":        {"a trunc; b trunc; b 0 BB; b close; a lock; a 0 A; a size 1; a close", "A", ""},
 	"ranks that empty the file and lock their parts":        {"a trunc; b trunc; a part 0; b part 1; b 1 B; a 0 A; a close!; b close", "AB?", ""},
 	"a job that locks one byte, and overwrites all":         {"a trunc; b trunc; b 0 B; b close; a part 0; a 0 A; a close", "A", ""},
