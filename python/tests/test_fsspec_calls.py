@@ -279,6 +279,35 @@ def test_a_transaction_takes_the_work_that_it_hands_on_and_no_other(fs: Any, top
     assert set(contents(fs, top)) == {"old", "early", "later"} | joined
 
 
+@pytest.mark.parametrize("work", [int, lambda: 1 / 0], ids=["succeeds", "fails"])
+def test_a_transaction_takes_the_callbacks_that_it_gives_to_older_pools(fs: Any, top: str, work: Any) -> None:
+    """A future only logs the error of a callback, and the other pools hang after one."""
+    refusals: list[OSError] = []
+
+    def saving(name: str) -> Callable[[object], None]:
+        def save(_: object) -> None:
+            try:
+                fs.pipe(f"{top}/{name}", b"")
+            except OSError as refusal:
+                refusals.append(refusal)
+
+        return save
+
+    with ThreadPoolExecutor(1) as executor, ThreadPool(1) as pool:
+        executor.submit(int).result()
+        with fs.transaction:
+            added = Event()
+            executor.submit(added.wait)
+            executor.submit(work).add_done_callback(saving("future"))
+            added.set()
+            executor.shutdown()
+            pool.apply_async(work, callback=saving("apply"), error_callback=saving("apply")).wait()
+            pool.starmap_async(work, [()], 1, saving("map"), saving("map")).wait()
+            assert fs.ls(top) == []
+    assert refusals == []
+    assert set(contents(fs, top)) == {"future", "apply", "map"}
+
+
 def test_a_name_is_no_pattern_if_something_has_it(fs: Any, top: str, tmp_path: Path) -> None:
     fs.pipe({f"{top}/{name}": name.encode() for name in ("plate[1]/f", "plate1/f", "a[1]", "a1")})
     assert fs.cat(f"{top}/a[1]") == b"a[1]"

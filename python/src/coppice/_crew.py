@@ -2,16 +2,16 @@
 
 In fsspec a transaction belongs to the file system object, so that the threads of dask, zarr and pyarrow can join it.
 A thread that only shares the object must not: it would be told that its file is saved, and lose that if the
-transaction fails. So membership is handed on with the work: to a thread that a member starts, a job that it gives
-to a pool, and a coroutine that it schedules.
+transaction fails. So membership is handed on with the work: to a thread that a member starts, a job or a callback
+that it gives to a pool, and a coroutine that it schedules.
 """
 
 import functools
 import threading
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextvars import ContextVar
-from multiprocessing.pool import ThreadPool
+from multiprocessing.pool import Pool, ThreadPool
 from typing import Any
 
 _crews: ContextVar[frozenset["Crew"]] = ContextVar("coppice.crews", default=frozenset())
@@ -61,16 +61,19 @@ def _handed_on(work: Callable[..., Any]) -> Callable[..., Any]:
     return run
 
 
-def _hook_pool(kind: type[Any], method: str) -> None:
+def _hook(kind: type[Any], method: str, **places: int) -> None:
+    """Has a method hand on the work that it is given under these names, or at their places among its arguments."""
     plain = getattr(kind, method)
 
     @functools.wraps(plain)
-    def give(pool: Any, /, *args: Any, **kwargs: Any) -> Any:
-        if _led and args:
-            args = (_handed_on(args[0]), *args[1:])
-        elif _led and "func" in kwargs:
-            kwargs["func"] = _handed_on(kwargs["func"])
-        return plain(pool, *args, **kwargs)
+    def give(self: Any, /, *args: Any, **kwargs: Any) -> Any:
+        given = list(args)
+        for name, place in places.items() if _led else ():
+            if place < len(given):
+                given[place] = None if given[place] is None else _handed_on(given[place])
+            elif kwargs.get(name) is not None:
+                kwargs[name] = _handed_on(kwargs[name])
+        return plain(self, *given, **kwargs)
 
     setattr(kind, method, give)
 
@@ -95,6 +98,9 @@ def _hook_threads() -> None:
         plain_start(thread)
 
     threading.Thread.start = start  # type: ignore[method-assign, assignment]
-    _hook_pool(ThreadPoolExecutor, "submit")
+    _hook(ThreadPoolExecutor, "submit", fn=0)
+    _hook(Future, "add_done_callback", fn=0)
+    for method in ("apply_async", "map_async", "starmap_async"):  # ThreadPool inherits these, so they come first.
+        _hook(Pool, method, callback=3, error_callback=4)
     for method in ("apply_async", "map", "map_async", "starmap", "starmap_async", "imap", "imap_unordered"):
-        _hook_pool(ThreadPool, method)
+        _hook(ThreadPool, method, func=0)
