@@ -185,6 +185,49 @@ func TestARestoreWhoseBackupIsPrunedBlamesNoDamage(t *testing.T) {
 	}
 }
 
+// A prune deletes the manifest first, but the store may still have shown that when the restore missed an object.
+func TestARestoreWithLossesStartsNoServersIfItsBackupIsPruned(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, vault := start(t, hostile(), commitlog.NewRoot()), hostile()
+		w.fill("/a")
+		first, _, err := w.take(vault)
+		w.must(err)
+		Pass(time.Minute)
+		for object, err := range vault.List(t.Context(), "data/", "") {
+			w.must(err)
+			w.must(vault.Delete(t.Context(), object.Key))
+		}
+		Pass(time.Minute)
+		store := beforeStopMarker{hostile(), first.Tree.StopMarker(0), func() {
+			w.must(vault.Delete(t.Context(), "backups/"+first.ID))
+			Pass(time.Minute)
+		}}
+		copier := backup.NewCopier(vault, store)
+		copier.AcceptLoss, copier.Lost = true, func(error) error { return nil }
+		copier.Start = func(context.Context, commitlog.Root) error {
+			t.Error("the servers are given the tree")
+			return nil
+		}
+		if _, _, err := copier.RestoreKept(t.Context(), first, false); !errors.Is(err, api.Code_EXPIRED) {
+			t.Errorf("the restore gives %v", err)
+		}
+	})
+}
+
+// beforeStopMarker calls do once a restore has copied all.
+type beforeStopMarker struct {
+	objstore.Store
+	marker string
+	do     func()
+}
+
+func (s beforeStopMarker) Put(ctx context.Context, key string, data []byte) error {
+	if key == s.marker {
+		s.do()
+	}
+	return s.Store.Put(ctx, key, data)
+}
+
 // follower returns a follower that changes the tree before each backup.
 func (w *world) follower(vault objstore.Store) backup.Follower {
 	f := backup.Follower{Store: vault, Settle: 5 * time.Second, Pause: 3 * time.Minute, KeepDays: 1, Pruned: func(*backup.Pruned, error) {}}

@@ -47,7 +47,7 @@ func (c *Copier) wantManifest(ctx context.Context, m *Manifest) error {
 func (c *Copier) RestoreKept(ctx context.Context, m *Manifest, moveOn bool) (*Manifest, commitlog.Root, error) {
 	var lost atomic.Bool
 	c.movesOn = moveOn
-	tell := c.Lost
+	tell, start := c.Lost, c.Start
 	c.Lost = func(damage error) error {
 		if err := c.wantManifest(ctx, m); err != nil {
 			return err
@@ -58,9 +58,17 @@ func (c *Copier) RestoreKept(ctx context.Context, m *Manifest, moveOn bool) (*Ma
 		lost.Store(true)
 		return nil
 	}
+	c.Start = func(ctx context.Context, root commitlog.Root) error {
+		if lost.Load() {
+			if err := c.WantKept(ctx, m); err != nil {
+				return err
+			}
+		}
+		return start(ctx, root)
+	}
 	for {
 		root, err := c.Restore(ctx, m)
-		if block.Unreadable(err) || (err == nil && lost.Load()) {
+		if block.Unreadable(err) {
 			err = cmp.Or(c.WantKept(ctx, m), err)
 		}
 		// A flawed pack that has been copied would pass for the next backup's sound one.
