@@ -308,6 +308,30 @@ def test_a_transaction_takes_the_callbacks_that_it_gives_to_older_pools(fs: Any,
     assert set(contents(fs, top)) == {"future", "apply", "map"}
 
 
+def test_a_transaction_takes_no_change_of_an_unrelated_task(fs: Any, top: str) -> None:
+    async def write(name: str) -> None:
+        fs.pipe(f"{top}/{name}", b"")
+
+    async def begin() -> None:
+        fs.start_transaction()
+
+    async def main() -> None:
+        strangers = [asyncio.create_task(write("stray")), asyncio.create_task(asyncio.to_thread(fs.mkdir, f"{top}/d"))]
+        with fs.transaction:
+            await asyncio.gather(write("task"), asyncio.to_thread(fs.pipe, f"{top}/thread", b""))
+            await write("own")
+            for stranger in strangers:
+                with pytest.raises(OSError, match="has a transaction"):
+                    await stranger
+        await asyncio.create_task(begin())  # A notebook runs each cell in a task of its own.
+        await asyncio.create_task(write("next cell"))
+        assert not fs.exists(f"{top}/next cell")
+        fs.end_transaction()
+
+    asyncio.run(main())
+    assert fs.ls(top, detail=False) == [f"{top}/{name}" for name in ("next cell", "own", "task", "thread")]
+
+
 def test_a_name_is_no_pattern_if_something_has_it(fs: Any, top: str, tmp_path: Path) -> None:
     fs.pipe({f"{top}/{name}": name.encode() for name in ("plate[1]/f", "plate1/f", "a[1]", "a1")})
     assert fs.cat(f"{top}/a[1]") == b"a[1]"

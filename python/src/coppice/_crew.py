@@ -6,6 +6,7 @@ transaction fails. So membership is handed on with the work: to a thread that a 
 that it gives to a pool, and a coroutine that it schedules.
 """
 
+import asyncio
 import functools
 import threading
 from collections.abc import Callable
@@ -22,16 +23,22 @@ class Crew:
 
     def __init__(self) -> None:
         self.leader: threading.Thread | None = None  # It is set while the transaction is under way.
+        self._task: asyncio.Task[Any] | None = None
 
     def gather(self) -> None:
         _hook_threads()
-        self.leader = threading.current_thread()
+        self.leader, self._task = threading.current_thread(), _current_task()
         _led.add(self)
         _crews.set(_of_caller())
 
     def dismiss(self) -> None:
-        self.leader = None
+        self.leader = self._task = None
         _led.discard(self)
+
+    def is_led_by_caller(self) -> bool:
+        """A loop's tasks share its thread, so that counts only once the leader's task has ended, as a cell's does."""
+        task = self._task
+        return self.leader is threading.current_thread() and (task is None or task.done() or task is _current_task())
 
     def has_caller(self) -> bool:
         """A thread that Python has not started, as in pyarrow's pool, does not show whose work it does, and counts."""
@@ -42,9 +49,16 @@ class Crew:
 _led: set[Crew] = set()
 
 
+def _current_task() -> asyncio.Task[Any] | None:
+    try:
+        return asyncio.current_task()
+    except RuntimeError:  # No loop runs in this thread.
+        return None
+
+
 def _of_caller() -> frozenset[Crew]:
-    thread, handed = threading.current_thread(), _crews.get()
-    return frozenset(crew for crew in _led.copy() if crew in handed or crew.leader is thread)
+    handed = _crews.get()
+    return frozenset(crew for crew in _led.copy() if crew in handed or crew.is_led_by_caller())
 
 
 def _handed_on(work: Callable[..., Any]) -> Callable[..., Any]:

@@ -44,8 +44,8 @@ _THREADS = 32
 _BATCH_STEPS = 1000
 _BATCH_BYTES = 512 << 10
 _OTHERS_TRANSACTION = (
-    "another thread has a transaction on this file system; to join it, start this thread or submit its job within "
-    "the block; to stay apart, give the transaction a file system of its own, with skip_instance_cache=True"
+    "another thread has a transaction on this file system, or another task of asyncio; to join it, start this work "
+    "within the block; to stay apart, give the transaction a file system of its own, with skip_instance_cache=True"
 )
 
 
@@ -153,7 +153,7 @@ class CoppiceFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
 
     A call reads one version, and its steps take effect in order. In a transaction, reads show the committed tree,
     while each change acts on what the changes before it have left. A transaction takes in the changes of its
-    own thread, and of work that this hands to others. Until it ends, any other thread's change fails with EBUSY.
+    own thread or task, and of work that this hands to others. Until it ends, any other change fails with EBUSY.
     """
 
     protocol = "coppice"
