@@ -20,19 +20,14 @@ const (
 	renewalsPerLife = 4
 	// A request about a directory itself renews up to maxBeneath places beneath it, out of the first maxSearched.
 	maxBeneath, maxSearched = 32, 256
-	// Any request renews the ways to up to maxWork directories, for workFor after a name was added there.
-	maxWork, workFor = 4, 5 * time.Second
+	// The ways to so many directories are kept young, for so long after a write in each.
+	maxWorked, worksAgainWithin = 4, 5 * time.Second
 )
 
 // work is a directory to which the mount has added a name.
 type work struct {
 	dir string
 	at  time.Time
-}
-
-func (c *Cache) noteWork(dir string) {
-	c.work = slices.DeleteFunc(c.work, func(w work) bool { return w.dir == dir })
-	c.work = slices.Insert(c.work[:min(len(c.work), maxWork-1)], 0, work{dir, time.Now()})
 }
 
 // riders returns the paths that go with a request about a directory, or about a name in it, and the early places
@@ -58,12 +53,13 @@ func (c *Cache) riders(dir string, itself bool) (paths []string, early []*place)
 //
 // A walk asks for the times of each directory on its way, from the top. So it keeps those above the directory young for
 // the next walk. If it has found the directory's own too old, it is about to find that of those beneath.
+// The ways to the mount's last writes go with any request, though less often.
 func (c *Cache) aging(dir string, itself bool) (paths []string) {
 	if c.options.Times == 0 {
 		return nil
 	}
-	young := time.Now().Add(-c.options.Times / renewalsPerLife)
-	halfway := time.Now().Add(-c.options.Times / 2)
+	now := time.Now()
+	young := now.Add(-c.options.Times / renewalsPerLife)
 	old := func(p *place) bool {
 		if p == nil || !p.covered() || !p.answer.Asked.Before(young) {
 			return false
@@ -76,15 +72,19 @@ func (c *Cache) aging(dir string, itself bool) (paths []string) {
 			paths = append(paths, above)
 		}
 	}
-	for _, w := range c.work {
-		for above := range wayTo(w.dir) {
-			if p := c.byPath[above]; time.Since(w.at) < workFor && old(p) && p.answer.Asked.Before(halfway) && !slices.Contains(paths, above) {
+	if itself {
+		paths = append(paths, c.lastUsedBeneath(dir, old)...)
+	}
+	young = now.Add(-c.options.Times / 2)
+	for _, work := range c.lastWorked {
+		if now.Sub(work.at) > worksAgainWithin {
+			continue
+		}
+		for above := range wayTo(work.dir) {
+			if old(c.byPath[above]) {
 				paths = append(paths, above)
 			}
 		}
-	}
-	if itself {
-		paths = append(paths, c.lastUsedBeneath(dir, old)...)
 	}
 	return paths
 }
@@ -111,7 +111,7 @@ func (c *Cache) lastUsedBeneath(dir string, test func(*place) bool) (paths []str
 	return paths
 }
 
-// awaitRide has the next request read a place again, if its grant does not cover its answer. On a busy tree few do.
+// awaitRide has the next request read a place again, if its grant does not cover its answer.
 func (c *Cache) awaitRide(p *place) {
 	if !p.covered() && len(c.early) < api.MaxPlaces {
 		c.early = append(c.early, p)
