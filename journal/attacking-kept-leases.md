@@ -1,8 +1,8 @@
 # An independent attempt on leases that outlast a failover
 
-It found no stale answer, and one new wait.
+It found no stale answer, and two new waits.
 
-## The wait
+## The waits
 
 A live mount that reached a new committer over 250 ms late had its poll held behind two commits: the note of its absence, and the row that ends it.
 Meanwhile it heard no recall and no question. If that took over 4 s, it lost its lease though it was polling. With a mount 0.6 s late, in seconds:
@@ -13,6 +13,10 @@ Meanwhile it heard no recall and no question. If that took over 4 s, it lost its
 | 1.5 | 1.7 | 4.0 | 0.2 | 2.5 |
 | 2.5 | 2.7 | 9.5 | 0.1 | 7.0 |
 
+With the mend that answers such a mount at once, the last row is 2.9 and 0.4.
+
+The other is the price of the note's safety. If a committer of 2802e2b1 follows one that has noted a live mount, moves wait 4 s, once.
+
 ## What held
 
 Five real mounts read counters that were kept as names, owners, links and listings: one plain, one of 2802e2b1, and the others with `--allow-other`, `--kernel-names` or both.
@@ -20,14 +24,13 @@ They were stopped or cut off for up to 6 s, while one to three committers in a r
 
 | attacked | result |
 |---|---|
-| 9 runs with 291 faults of the committer: both rules, a hostile and a slow store, and in five of them servers of either release at each start | No stale answer in 990,000 reads beside 14,000 changes. Three runs had grants that cover earlier answers. |
+| 12 runs with 380 faults of the committer: both rules, a hostile and a slow store, take-overs of mounts, and in six of them servers of either release at each start | No stale answer in 1.26 million reads beside 14,800 changes. Six runs had grants that cover earlier answers, and two the mend. |
 | the checker itself, with `keep-refused` and `cover-old-answers` planted | It caught both. |
 | either release's `recover` from an earlier bucket, with one mount stopped through it and a failover | The undone directories were gone. |
-| `backup restore` under running mounts | They were denied, and answered nothing from memory. |
+| `backup restore` under running mounts, and a revocation just after a failover | They were denied, and answered nothing from memory. |
 | rows with notes, under 2802e2b1's servers, `fsck`, `backup` and `gc --audit`, and either release's restore | All passed. |
 
-Not tried: a revocation or a take-over during a failover, and thousands of mounts. By reading, an old committer waits 4 s for the noted row of a mount that is alive.
-Also by reading, `mayKeep` accepts a mount that has heard of a later version than the epoch began with. Only old disks that go unnoticed lead there, but the mount would then keep lost directories.
+Not tried: thousands of mounts, and old disks that go unnoticed. By reading, those let a mount keep lost directories, unless `mayKeep` refuses one that has heard of a later version than the epoch began with.
 
 ## The changed checks
 
