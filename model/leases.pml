@@ -180,8 +180,7 @@ end:	do
 	:: d_step { ACTIVE && polling && C.lease == 0 && leases < LEASES -> leases++; C.lease = leases; C.row = leases; C.timer = polls; give() }
 
 	:: atomic { polling && !answered && C.lease != 0 && !C.lapsed &&
-		(EARLY_LEASE || publishedRow == C.lease) && (NO_CONFIRM || epoch == e) &&
-		(RENEW_ABSENT || !C.note && !publishedNote) ->
+		(EARLY_LEASE || publishedRow == C.lease) && (NO_CONFIRM || epoch == e) ->
 		if
 		:: C.recall && C.recallSerial != 0 && SENT(OBEYED) && C.recallSerial <= OBEYED ->
 			C.granted = (C.granted < C.recallSerial -> 0 : C.granted);
@@ -190,6 +189,7 @@ end:	do
 		fi;
 		C.timer = polls; C.serial++; C.absent = false;
 		answered = true; nLease = C.lease; nSerial = C.serial; nTerm = polls;
+		if :: !RENEW_ABSENT && (C.note || publishedNote) -> nTerm = (C.note -> C.note : publishedNote) - 1 :: else fi;
 		nRecall = C.recall && !(C.recallSerial != 0 && SENT(seen) && C.recallSerial <= seen);
 #ifdef RECALL_ONCE
 		nRecall = C.recall && C.recallSerial == 0;

@@ -11,4 +11,4 @@ The note takes the place of the row's client. So a committer of the last release
 
 **Test.** `leases.TestADeadMountLosesItsReadLeaseThroughRepeatedFailovers`, and `-DTWICE` in `model/leases.pml`.
 
-**Cost.** A mount that has been noted waits one commit for its first renewal. The row has two more optional fields. An epoch that commits nothing after its first 250 ms still does not count.
+**Cost.** A mount that has been noted gets no term beyond the noted one until its row has been set again. We first held its poll for that long, which [was a bug](a-late-mount-waited-for-two-commits.md). The row has two more optional fields. An epoch that commits nothing after its first 250 ms still does not count.

@@ -4,7 +4,8 @@ package leases
 // as failovers came less than a term apart. So an epoch notes in the row how long it has waited, and the next goes on.
 //
 // The note holds only until the lease is renewed. So it takes the place of the row's client, without which no
-// committer renews the lease, and the poll of a mount that comes back waits until the row has been set again.
+// committer of an earlier release renews the lease. A mount that comes back is answered at once, but is told of no term
+// beyond the noted one until the row has been set again.
 
 import (
 	"context"
@@ -22,9 +23,10 @@ const (
 
 // absence is what is known of a holder from an earlier epoch.
 type absence struct {
-	unheard      bool // It has not polled in this epoch.
-	noted        bool // Its row has a note, or one may be on its way.
-	listedAbsent bool // Its published row has a note.
+	unheard      bool      // It has not polled in this epoch.
+	noted        bool      // Its row has a note, or one may be on its way.
+	listedAbsent bool      // Its published row has a note.
+	notedUntil   time.Time // By any note, the lease ends then.
 }
 
 // inheritAbsence shortens the wait for a holder by what earlier epochs have waited.
@@ -32,6 +34,7 @@ func (h *holder) inheritAbsence(row *catalog.ReadLease) {
 	noted := len(row.GetAbsentClient()) > 0
 	h.absence = absence{unheard: h.lease != unread, noted: noted, listedAbsent: noted}
 	h.until = h.until.Add(-time.Duration(row.GetAbsentMs()) * time.Millisecond)
+	h.notedUntil = h.until
 	h.expiry.Reset(time.Until(h.until) + margin)
 }
 
@@ -53,9 +56,24 @@ func (t *Table) noteAbsences(ctx context.Context) {
 
 // endAbsence is for a poll that has just arrived.
 func (t *Table) endAbsence(h *holder) {
-	if h.unheard && h.noted {
-		h.state = listing
+	h.unheard = false
+	if h.noted {
 		t.unlisted.add(h)
 	}
-	h.unheard = false
+}
+
+// endNote is for a holder whose row has been set, or refused.
+func (t *Table) endNote(h *holder) {
+	if h.noted && !h.unheard && !h.listedAbsent {
+		h.noted = false
+		t.release(h)
+	}
+}
+
+// termOf returns how long a poll's client may use its lease, from the arrival of that poll.
+func termOf(p *poll) time.Duration {
+	if p.holder.noted {
+		return max(0, min(p.term, p.holder.notedUntil.Sub(p.arrived)))
+	}
+	return p.term
 }

@@ -110,7 +110,8 @@ func (t *Table) know(o *order) {
 // mayKeep returns how many places a poll's client may ask for again, in answer to an order that it has not heard.
 func (t *Table) mayKeep(p *poll, o *order) uint32 {
 	sameLease := p.named == p.holder.lease
-	missedNone := t.lastEpochStart != 0 && p.published >= t.lastEpochStart || planted.On(planted.KeepOverGaps)
+	heardOfLast := t.lastEpochStart != 0 && t.lastEpochStart <= p.published && p.published <= p.holder.heededFrom
+	missedNone := heardOfLast || planted.On(planted.KeepOverGaps)
 	if !t.unknown[o] || !sameLease || !missedNone {
 		return 0
 	}

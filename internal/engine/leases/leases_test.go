@@ -356,6 +356,27 @@ var stories = map[string]func(*world){
 			w.Errorf("it found %v", answer)
 		}
 	},
+	"a late mount is asked and keeps its lease while commits stall, but not beyond the term that its row notes": func(w *world) {
+		m := w.holder("/a")
+		m.cut.Store(true)
+		w.failOver()
+		committest.Pass(600 * time.Millisecond)
+		stop := w.committer().StopAt(commit.BeforeSwing)
+		m.cut.Store(false)
+		start := time.Now()
+		question := &commit.ClientQuestion{Client: m.client, Question: &api.Question{All: true}}
+		w.committer().SendRequest(&commit.Request{Questions: []*commit.ClientQuestion{question}}).Outcome()
+		if took := time.Since(start); took > promptly {
+			w.Errorf("a question took %v", took)
+		}
+		committest.Pass(leases.Term)
+		during, _ := m.walk("/a")
+		stop.Release()
+		committest.Pass(promptly)
+		if after, _ := m.walk("/a"); during.Leased || !after.Leased {
+			w.Errorf("it found %v, and then %v", during, after)
+		}
+	},
 	"a mount that comes late to one committer has its whole term under the next": func(w *world) {
 		m := w.holder("/a")
 		m.cut.Store(true)

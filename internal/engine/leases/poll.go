@@ -232,7 +232,7 @@ func (t *Table) notice(p *poll) *api.Notice {
 	}
 	h.serial++
 	h.lastNotice = time.Now()
-	n := &api.Notice{Lease: h.lease, Serial: h.serial, TermMs: uint32(p.term.Milliseconds()), Version: h.heededFrom}
+	n := &api.Notice{Lease: h.lease, Serial: h.serial, TermMs: uint32(termOf(p).Milliseconds()), Version: h.heededFrom}
 	n.Lapsed = t.hasEnded(p.named)
 	n.Quiet = t.past.before(t.cfg.Quiet)
 	n.Published = t.cfg.Published()

@@ -104,9 +104,10 @@ func (t *Table) addRows(ctx context.Context, rows map[*holder]*catalog.ReadLease
 			t.lapse(h)
 			t.remove(h)
 		}
-		if h.state == listing && !h.listedAbsent {
+		t.endNote(h)
+		if h.state == listing {
 			h.listed = true
-			h.heededFrom = max(h.heededFrom, t.cfg.Published())
+			h.heededFrom = t.cfg.Published()
 			h.state = live
 			t.release(h)
 		}

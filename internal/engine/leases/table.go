@@ -108,7 +108,7 @@ type Table struct {
 	silence   silence
 }
 
-// state is where a lease is in its life. It moves forward, but for a holder that comes back: see absence.go.
+// state is where a lease is in its life. It only moves forward.
 type state int
 
 const (
