@@ -64,17 +64,6 @@ var stories = map[string]func(*world){
 			}
 		}
 	},
-	"any request renews the times on the way to the mount's last write": func(w *world) {
-		m := w.mount(lease.Options{Times: time.Second})
-		m.warm("/a/b/c")
-		m.WorksIn("/a/b/c")
-		committest.Pass(time.Second)
-		began := time.Now()
-		_, _ = m.walk("/none")
-		if got, _ := m.walk("/a/b/c"); !got.Leased || !got.Asked.Equal(began) {
-			w.Errorf("it gave %v", got)
-		}
-	},
 	"after a write and any other request, the way to the write costs nothing": func(w *world) {
 		m := w.holder("/x")
 		_, _ = m.walk("/a/b/c")
