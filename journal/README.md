@@ -125,6 +125,11 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 
 **Ways in**
 
+- [where-a-commit-waits.md](where-a-commit-waits.md): each stage of a commit, timed; a batch that takes late writes, and a fourth PUT
+- [seeded-runtime.md](seeded-runtime.md): simulated schedules run on a Go runtime that a seed governs, so each repeats exactly
+- [overload-that-feeds-itself.md](overload-that-feeds-itself.md): what is carried at twice the capacity, and what looked like a collapse
+- [attacking-late-mends.md](attacking-late-mends.md): what an independent tester broke in the late mends, and what held
+- [attacking-kept-leases.md](attacking-kept-leases.md): an independent attempt on leases that outlast a failover, and a review of the changed checks
 - [ci-that-cannot-hang.md](ci-that-cannot-hang.md): cI that cannot hang, and the list of its whole runs
 - [one-open-file.md](one-open-file.md): two open files that reach one content on a mount are made one
 - [locks-by-path.md](locks-by-path.md): an SDK client loses its locks if another removes a file that it has locked

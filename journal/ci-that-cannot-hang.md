@@ -14,7 +14,7 @@ Other runs could fail by chance, and the end of a failed run's output did not na
 | Scripts needed a completion within the 2 s that a shell waits. | Tests wait a minute. | |
 | A failure's name was far above the end of the output. | The output ends with a digest of what failed. | |
 
-**Still to do.** The suites on the real clock have not been run three times each on a machine that stalls. A schedule does not yet repeat from its seed, and 30,000 have not been run.
+**Still to do.** The suites on the real clock have not been run three times each on a machine that stalls.
 `TestRecoverStopsAClusterThatStillRuns` depends on an answer to a retry that may begin 20 ms before its deadline, which a stall can use up.
 
 ## The whole runs
@@ -28,16 +28,20 @@ A run cannot be listed in the files that it tests, so the latest is always missi
 | 3 | with the reviewers' mends | no other work at first, but a half slower than in run 1 | Stopped by hand once `race` had failed, in the test without a quorum and in a completion. Both causes are above. |
 | 4 | 04cbf387 | no other work, but its host took 38 to 48% of the processors when sampled | Stopped by hand after 25 minutes. `race` had failed in the three tests below, and had not ended. Fourteen suites had passed, `tests` among them. |
 | 5 | 2802e2b1 again | no other work | Failed in 1,236 s. A schedule at idle priority passed its own deadline, which is mended above, and seed 2778 did not end its last collection. |
+| 6 | e70badc9 | load of 250 from other work at idle priority | Stopped by hand after 30 minutes. `schedules` had failed on [a late pin](bugs/a-late-pin-held-only-anothers-directory.md), and the mount's tests under the race detector in the last row below. They had taken 27 minutes, so they now run in several processes, and take 7. |
 
-**The failures of run 4.** The causes are inferred from the output.
+**The failures of runs 4 and 6.** The causes are inferred from the output.
 
 | test | what it printed | cause | mend |
 |---|---|---|---|
 | `TestScripts/expire` | `expire set --after 1d /` exited with 8: "outcome unknown: outcome unknown: /: invalid request". | A refusal that follows an unanswered attempt is reported as unknown, though no attempt at this request can succeed. | The client refuses such a rule itself, by the server's own check. `exit_codes` tries it on a server that has no rules. |
 | `TestScripts/exit_codes` | `get -r --timeout 1s` said "no server has answered". | Its second ran out in the dialling. | It has the 5 s of its neighbours. |
 | `TestAForgottenFinishThatFollowedAMoveFinishesForNoOther` | A put got "outcomes from before version 31 are forgotten". | Its server remembered outcomes for one second, which a stall used up. | The test says when outcomes are forgotten. Moving the server's clock did not work, since that goes by a vote. |
+| `TestThreadsThatCreateInOneDirectoryShareCommitsIfTheKernelChecksPermissions` | No two creates had one version in 3 minutes. | Slow creates came further apart than commits. | Commits are held until more creates are under way than there can be commits. |
 
-**A wrong guess.** We thought that a whole run could share the machine with other tests if each kept to its own cores. They share the disk, and such a run tells almost nothing.
+**A wrong guess.** Idle priority does not yield to a process of another terminal, since Linux shares the processors among its autogroups first.
+
+**Another.** We thought that a whole run could share the machine with other tests if each kept to its own cores. They share the disk, and such a run tells almost nothing.
 
 ## Three checks that changed late
 

@@ -281,6 +281,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Waits, refusals and cost**
 
+- [The shorter rerun of a file that begins with a zero was unfinished](a-rerun-of-an-mp4-was-unfinished.md)
 - [A job that had closed its file counted as a locker's rival](a-closed-job-counted-as-a-lockers-rival.md)
 - [Snakemake could not remove a temporary output](snakemake-could-not-remove-a-temporary-output.md)
 - [Lockers and emptyings on two mounts waited for each other](lockers-and-emptyings-waited-for-each-other.md)
@@ -481,6 +482,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Wrong answers**
 
+- [A restore started the servers, and then refused its backup](a-restore-started-the-servers-and-then-refused-its-backup.md)
 - [`backup get` took hidden objects for lost](backup-get-took-hidden-objects-for-lost.md)
 - [A follower pruned the backup that was being restored](follower-prunes-the-backup-that-is-being-restored.md)
 - [A restore that might not write among the backups took a prune for damage](a-reader-that-may-not-write-takes-a-prune-for-damage.md)
@@ -654,6 +656,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Lost data**
 
+- [A transaction was committed without its callbacks' files](a-transaction-was-committed-without-its-callbacks-files.md)
+- [A transaction dropped the file of another task of asyncio](a-transaction-dropped-another-tasks-file.md)
 - [Many writes to a removed file dropped another writer's part](many-writes-to-a-removed-file-dropped-anothers-part.md)
 - [fsspec's `rsync` deleted a run that was swapped in](fsspec-rsync-deleted-a-run-that-was-swapped-in.md)
 - [An SDK lock was held twice after an undelete](an-sdk-lock-was-held-twice-after-an-undelete.md)
@@ -878,6 +882,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Lost data**
 
+- [A paused restore was taken for dead](a-paused-restore-was-taken-for-dead.md)
 - [`sync` replaced or deleted files that it had not seen](sync-took-files-that-it-had-not-seen.md)
 - [`sync` skipped a mapped edit of a fetched file on tmpfs](sync-skipped-a-mapped-edit-on-tmpfs.md)
 - [A task lost what it wrote after a move by copying](a-task-loses-output-after-a-move-by-copying.md)
@@ -910,6 +915,14 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Wrong answers**
 
+- [The benchmark made an overload look like a collapse](the-benchmark-did-not-count-its-backlog.md)
+- [Replacing a killed mount stopped every open of the benchmark](replacing-a-mount-stopped-the-benchmarks-opens.md)
+- [An edited copy was opened to a setgid directory's group](an-edited-copy-was-opened-to-a-setgid-directorys-group.md)
+- [An audit passed over the bytes of a deleted row](an-audit-passed-over-a-deleted-rows-bytes.md)
+- [A restore filled a directory that was made again beyond its quota](a-restore-filled-a-remade-directory-beyond-its-quota.md)
+- [A link told the path of its source](a-link-told-the-path-of-its-source.md)
+- [A late pin succeeded, and held only somebody else's directory](a-late-pin-held-only-anothers-directory.md)
+- [The first rank's part of a small file passed for whole](a-first-ranks-small-part-passed-for-whole.md)
 - [`find --newer` missed an edit in a delayed commit](find-newer-missed-an-edit-in-a-delayed-commit.md)
 - [The steps of erasure missed a displaced writer's output](erasure-missed-a-displaced-writers-output.md)
 - [A wide task published a killed job's part as whole](wide-task-publishes-a-killed-jobs-part-as-whole.md)
@@ -1072,6 +1085,9 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Waits, refusals and cost**
 
+- [The rows of restores were never collected](the-rows-of-restores-were-never-collected.md)
+- [Checkpoints waited for a commit that had been collected](checkpoints-waited-for-a-collected-commit.md)
+- [A writer that ended within its first look counted as killed](a-writer-that-ended-in-its-first-look-counted-as-killed.md)
 - [`sync --delete` took an upload with its directory](sync-took-an-upload-with-its-directory.md)
 - [Overlapping syncs of one source all failed](overlapping-syncs-of-one-source-all-failed.md)
 - [A task failed on a late mount that had said it was ready](a-task-failed-on-a-late-mount-that-was-ready.md)
@@ -1170,6 +1186,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Waits, refusals and cost**
 
+- [A dead mount held up every move for as long as failovers went on](a-dead-mount-outlived-repeated-failovers.md)
 - [A holder with a slow disk never gave a final record back](a-slow-holder-never-gave-a-record-back.md)
 - [Two sound members of three served nothing until an operator came](two-sound-members-serve-nothing.md)
 - [Replaced keys of the store failed reads for a minute](replaced-keys-fail-reads-for-a-minute.md)
