@@ -1186,6 +1186,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Waits, refusals and cost**
 
+- [A mount that came late to a new committer waited for two commits, or lapsed](a-late-mount-waited-for-two-commits.md)
 - [A dead mount held up every move for as long as failovers went on](a-dead-mount-outlived-repeated-failovers.md)
 - [A holder with a slow disk never gave a final record back](a-slow-holder-never-gave-a-record-back.md)
 - [Two sound members of three served nothing until an operator came](two-sound-members-serve-nothing.md)
