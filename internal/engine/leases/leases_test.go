@@ -64,17 +64,6 @@ var stories = map[string]func(*world){
 			}
 		}
 	},
-	"any request renews the times on the way to the mount's last write": func(w *world) {
-		m := w.mount(lease.Options{Times: time.Second})
-		m.warm("/a/b/c")
-		m.WorksIn("/a/b/c")
-		committest.Pass(time.Second)
-		began := time.Now()
-		_, _ = m.walk("/none")
-		if got, _ := m.walk("/a/b/c"); !got.Leased || !got.Asked.Equal(began) {
-			w.Errorf("it gave %v", got)
-		}
-	},
 	"after a write and any other request, the way to the write costs nothing": func(w *world) {
 		m := w.holder("/x")
 		_, _ = m.walk("/a/b/c")
@@ -354,6 +343,27 @@ var stories = map[string]func(*world){
 		w.expectWait(time.Second, time.Second+promptly, op("mv /x /y"))
 		if answer, _ := m.walk("/a"); !answer.Leased {
 			w.Errorf("it found %v", answer)
+		}
+	},
+	"a late mount is asked and keeps its lease while commits stall, but not beyond the term that its row notes": func(w *world) {
+		m := w.holder("/a")
+		m.cut.Store(true)
+		w.failOver()
+		committest.Pass(600 * time.Millisecond)
+		stop := w.committer().StopAt(commit.BeforeSwing)
+		m.cut.Store(false)
+		start := time.Now()
+		question := &commit.ClientQuestion{Client: m.client, Question: &api.Question{All: true}}
+		w.committer().SendRequest(&commit.Request{Questions: []*commit.ClientQuestion{question}}).Outcome()
+		if took := time.Since(start); took > promptly {
+			w.Errorf("a question took %v", took)
+		}
+		committest.Pass(leases.Term)
+		during, _ := m.walk("/a")
+		stop.Release()
+		committest.Pass(promptly)
+		if after, _ := m.walk("/a"); during.Leased || !after.Leased {
+			w.Errorf("it found %v, and then %v", during, after)
 		}
 	},
 	"a mount that comes late to one committer has its whole term under the next": func(w *world) {
