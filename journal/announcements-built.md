@@ -33,7 +33,7 @@ Six of these ran side by side on 32 cores. In the first and third round the host
 | 64, and requests do not renew the times on the way to where the mount works | 2.14, 1.92, 1.75 | 0.48 to 0.56 |
 | 64, and a check of permissions brings no directories | 1.68, 1.83, 1.67 | 0.48 to 0.50 |
 
-Renewing those times saves the 0.11 reads that it aims at. The last row is no different, so the simpler rule stays.
+Renewing those times saves the 0.11 reads that it aims at. Among 4.4 reads that [had not shown](a-failover-keeps-leases.md), but here each such read also brings directories. The last row is no different, so the simpler rule stays.
 Of the 1.65, 1.04 are of the last element, 0.25 of a first look into another's project, 0.14 of inputs that the mount has not met yet, 0.06 of young or announced directories, and 0.05 of old times.
 
 ## Chores

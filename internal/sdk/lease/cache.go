@@ -63,17 +63,18 @@ type Cache struct {
 	tasks   sync.WaitGroup
 	news    chan struct{} // There may be something to send.
 
-	mu       sync.Mutex
-	lease    *term
-	misled   time.Time // This is when a lease was last found to have ended though it still seemed good.
-	seen     uint64    // This is the serial of the last notice.
-	byPath   map[string]*place
-	byName   map[name]*place
-	held     *btree.BTreeG[*place] // These have been granted, and are in the order of their paths.
-	early    []*place              // These were granted after their answers were read, and wait for a request to ride with.
-	ways     map[string]way        // These are by the ids of recalled directories.
-	uses     uint64                // This counts the answers that places have given.
-	question map[uint64]bool       // For each question that the committer may still wait for, whether it has been answered.
+	mu         sync.Mutex
+	lease      *term
+	misled     time.Time // This is when a lease was last found to have ended though it still seemed good.
+	seen       uint64    // This is the serial of the last notice.
+	byPath     map[string]*place
+	byName     map[name]*place
+	held       *btree.BTreeG[*place] // These have been granted, and are in the order of their paths.
+	early      []*place              // These were granted after their answers were read, and wait for a request to ride with.
+	lastWorked []work                // These are newest first.
+	ways       map[string]way        // These are by the ids of recalled directories.
+	uses       uint64                // This counts the answers that places have given.
+	question   map[uint64]bool       // For each question that the committer may still wait for, whether it has been answered.
 
 	published, quiet uint64 // These are as in the latest notice.
 	kept             kept
@@ -278,6 +279,8 @@ func (c *Cache) WorksIn(dir string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now := time.Now()
+	others := slices.DeleteFunc(c.lastWorked, func(w work) bool { return w.dir == dir })
+	c.lastWorked = slices.Insert(others[:min(len(others), maxWorked-1)], 0, work{dir, now})
 	for above := range wayTo(dir) {
 		p := c.byPath[above]
 		if p == nil {

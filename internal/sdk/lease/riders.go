@@ -20,7 +20,15 @@ const (
 	renewalsPerLife = 4
 	// A request about a directory itself renews up to maxBeneath places beneath it, out of the first maxSearched.
 	maxBeneath, maxSearched = 32, 256
+	// The ways to so many directories are kept young, for so long after a write in each.
+	maxWorked, worksAgainWithin = 4, 5 * time.Second
 )
+
+// work is a directory to which the mount has added a name.
+type work struct {
+	dir string
+	at  time.Time
+}
 
 // riders returns the paths that go with a request about a directory, or about a name in it, and the early places
 // among them. Each of those goes with its parent, whose id is part of its name.
@@ -45,11 +53,13 @@ func (c *Cache) riders(dir string, itself bool) (paths []string, early []*place)
 //
 // A walk asks for the times of each directory on its way, from the top. So it keeps those above the directory young for
 // the next walk. If it has found the directory's own too old, it is about to find that of those beneath.
+// The ways to the mount's last writes go with any request, though less often.
 func (c *Cache) aging(dir string, itself bool) (paths []string) {
 	if c.options.Times == 0 {
 		return nil
 	}
-	young := time.Now().Add(-c.options.Times / renewalsPerLife)
+	now := time.Now()
+	young := now.Add(-c.options.Times / renewalsPerLife)
 	old := func(p *place) bool {
 		if p == nil || !p.covered() || !p.answer.Asked.Before(young) {
 			return false
@@ -64,6 +74,17 @@ func (c *Cache) aging(dir string, itself bool) (paths []string) {
 	}
 	if itself {
 		paths = append(paths, c.lastUsedBeneath(dir, old)...)
+	}
+	young = now.Add(-c.options.Times / 2)
+	for _, work := range c.lastWorked {
+		if now.Sub(work.at) > worksAgainWithin {
+			continue
+		}
+		for above := range wayTo(work.dir) {
+			if old(c.byPath[above]) {
+				paths = append(paths, above)
+			}
+		}
 	}
 	return paths
 }
