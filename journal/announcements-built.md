@@ -36,6 +36,22 @@ Six of these ran side by side on 32 cores. In the first and third round the host
 Renewing those times saves the 0.11 reads that it aims at. Among 4.4 reads that [had not shown](a-failover-keeps-leases.md), but here each such read also brings directories. The last row is no different, so the simpler rule stays.
 Of the 1.65, 1.04 are of the last element, 0.25 of a first look into another's project, 0.14 of inputs that the mount has not met yet, 0.06 of young or announced directories, and 0.05 of old times.
 
+## Against the design without it
+
+88afc4db and f9fd952f in turn, three times, on 32 cores. *Thin* is the command above with `--warmup 15s --duration 20s`, *dying* adds `--failing-mounts 15`, and *busy* is `--via mount --frontends 32 --rate 2400 --workers 1200` with no added delay.
+The three ran side by side. No answer was wrong. Times are in ms, and each cell is without → with.
+
+| | reads an operation | read p50 | read p99 | write p50 | write p99 | a mount's µs an operation | p99 of a run's move |
+|---|---|---|---|---|---|---|---|
+| thin | 3.46 to 3.61 → 1.64 to 1.71 | 28 to 29 → 23 to 25 | 204 to 213 → 52 to 58 | 109 to 112 → 99 to 104 | 287 to 295 → 167 to 173 | 1,373 to 1,515 → 1,262 to 1,411 | **119 to 149 → 266 to 313** |
+| dying | 3.84 to 4.22 → 1.74 to 1.86 | 28 to 29 → 23 to 25 | 209 to 219 → 67 to 102 | 110 to 111 → 100 to 107 | 365 to 420 → 187 to 244 | 1,391 to 1,516 → 1,311 to 1,440 | 2,222 to 3,555 → 2,495 to 4,111 |
+| busy | 2.69 to 2.75 → 1.46 to 1.47 | 7.1 to 7.5 → 5.4 to 7.3 | 33 to 40 → 15 to 20 | 65 to 67 → 61 to 67 | 115 to 125 → 112 to 118 | 2,132 to 2,176 → 1,837 to 2,079 | **84 to 118 → 228 to 251** |
+
+So it is better for all but the moves of directories. The median lookup stays over 20 ms, since one read takes about that long here. A dead mount still holds up the move of a run that it was working in, because places remain.
+
+Among 4,000 real mounts, with 32 directories to a lookup, moves had a p99 of 5.4 s. That is a failover of 0.6 s, the 4.1 s for a dead mount, and then a second announcement with a term that had grown to 0.8 s.
+The second is now made while the recall waits. That was tested in simulated time, and not among 4,000 mounts.
+
 ## Chores
 
 One mount with `--allow-other`, and `--crowd=1` against the default, side by side. The tree has 150 files, 10 to a directory, so a wait weighs more than in `tar`s of usual size. Seconds, in three rounds.
@@ -60,6 +76,7 @@ One mount with `--allow-other`, and `--crowd=1` against the default, side by sid
 - **That fewer places would mean fewer polls.** There were more, and more reads: a mount then got the way to its own task as places one directory at a time.
 - **That an announcement could end with its epoch.** Epochs that are shorter than a commit and a term would starve a move. Now the next epoch keeps it, and a server keeps the time that it has waited.
 - **That the term could follow the polls that report a time.** One slow mount among idle ones would have made every move wait 1.6 s. It follows nine in ten of all mounts.
+- **That finding an area was cheap.** It looked up each ancestor from the root, for each step and at each try, so a `chown -R` of a chain 400 deep held the commit loop for 7.7 s. An independent tester found that. It is now one descent, for a step that has no announcement yet.
 - **That the simulation's stuck moves were this design's.** With two rival committers, 16 of 372 crowded schedules never ended, and 4 of those 16 did not with vouching off either. The one that we traced waited for recalls: no epoch lasted the 4 s that end a departed holder's lease. Crowded schedules now have no rival.
 
 ## What rests on a clock

@@ -7,6 +7,7 @@ import (
 	"context"
 	"iter"
 	"path"
+	"strings"
 	"sync"
 	"time"
 
@@ -26,9 +27,9 @@ const (
 
 // Need is a guarded directory that a write would displace.
 type Need struct {
-	Path string
-	// Area is set if the write is likely to be one of a series. It is the directory, or one above it, that holds those.
-	Area string
+	Path   string
+	Area   string // This is to be announced. It is the directory, or one above it.
+	Series bool   // The write is likely to be followed by others in the area.
 }
 
 // announcement is a path at and beneath which servers are not to vouch.
@@ -55,7 +56,7 @@ func (a *announcement) keepFor(d time.Duration) {
 func upFrom(at string) iter.Seq[string] {
 	return func(yield func(string) bool) {
 		for yield(at) && at != "/" {
-			at = path.Dir(at)
+			at = at[:max(1, strings.LastIndexByte(at, '/'))]
 		}
 	}
 }
@@ -81,7 +82,7 @@ func (b *Board) Allows(need Need, expired uint64) bool {
 		}
 		a.used = time.Now()
 		a.keepFor(linger)
-		if need.Area != "" {
+		if need.Series {
 			a.keepFor(seriesLinger)
 		}
 		return true
@@ -89,16 +90,16 @@ func (b *Board) Allows(need Need, expired uint64) bool {
 	return false
 }
 
-// Announce returns once Allows would pass these, or none is guarded, or ctx has ended. That lasts until release is
+// Announce returns once Allows would pass all that is in these areas, or none is guarded, or ctx has ended. That lasts until release is
 // called, and for a moment longer.
 func (b *Board) Announce(ctx context.Context, needs []Need) (release func()) {
 	held := make([]*announcement, len(needs))
-	b.mu.Lock()
 	for i, need := range needs {
+		b.mu.Lock()
 		held[i] = b.cover(need)
 		held[i].holds++
+		b.mu.Unlock()
 	}
-	b.mu.Unlock()
 	b.wake()
 	for _, a := range held {
 		b.waitOut(ctx, a)
@@ -130,9 +131,9 @@ func (b *Board) waitOut(ctx context.Context, a *announcement) {
 	}
 }
 
-// cover returns the earliest announcement at or above a directory. If there is none, it makes one.
+// cover returns the earliest announcement at or above an area. If there is none, it makes one.
 func (b *Board) cover(need Need) (earliest *announcement) {
-	for above := range upFrom(need.Path) {
+	for above := range upFrom(need.Area) {
 		a := b.open[above]
 		if a != nil && (earliest == nil || a.version != 0 && (earliest.version == 0 || a.version < earliest.version)) {
 			earliest = a
@@ -148,9 +149,9 @@ func (b *Board) cover(need Need) (earliest *announcement) {
 
 // areaOf returns the path to announce. One that follows close on its sibling is widened to their parent.
 func (b *Board) areaOf(need Need) string {
-	area, lately := need.Path, linger
-	if need.Area != "" {
-		area, lately = need.Area, seriesLinger
+	area, lately := need.Area, linger
+	if need.Series {
+		lately = seriesLinger
 	}
 	parent, size := path.Dir(area), 0
 	for at, a := range b.open {

@@ -6,14 +6,17 @@ package commit
 import (
 	"context"
 	"iter"
-	"path"
+	"strings"
+	"time"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/core/plan"
 	"github.com/coppicefs/coppice/internal/engine/announce"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
+	"github.com/coppicefs/coppice/internal/engine/leases"
 )
 
 // areaDirectories bounds the directories in an area that is announced for the sake of one.
@@ -79,16 +82,20 @@ func (b *batch) displacesGuarded(e *namespace.Editor, p *pending) bool {
 	return false
 }
 
-// unannounced returns the directories that keep p from being applied now.
+// unannounced returns the directories that keep p from being applied now. One stands for the next in its area.
 func (b *batch) unannounced(p *pending) (needs []announce.Need) {
 	for step, dir := range b.guardedIn(b.draft.Tree, p) {
-		need := announce.Need{Path: dir}
-		if comesInSeries(step) {
+		if len(needs) > 0 && api.Within(dir, needs[len(needs)-1].Area) {
+			continue
+		}
+		need := announce.Need{Path: dir, Area: dir, Series: comesInSeries(step)}
+		if b.sequencer.board.Allows(need, b.expired) {
+			continue
+		}
+		if need.Series {
 			need.Area = areaAround(b.draft.Tree, dir)
 		}
-		if !b.sequencer.board.Allows(need, b.expired) {
-			needs = append(needs, need)
-		}
+		needs = append(needs, need)
 	}
 	return needs
 }
@@ -100,15 +107,19 @@ func comesInSeries(step *plan.Step) bool {
 
 // areaAround returns the highest small directory above dir, but for "/". If there is none, it returns dir.
 func areaAround(e *namespace.Editor, dir string) string {
-	area := dir
-	for above := path.Dir(area); above != "/"; above = path.Dir(above) {
-		found, err := e.Identify(above)
-		if err != nil || found.Dirs > areaDirectories {
+	r, above := e.View()
+	end := 0
+	for name := range strings.SplitSeq(dir[1:], "/") {
+		next, found, err := r.Get(above.Children, name)
+		if err != nil || !found {
 			break
 		}
-		area = above
+		above, end = next, end+1+len(name)
+		if above.Dirs <= areaDirectories {
+			return dir[:end]
+		}
 	}
-	return area
+	return dir
 }
 
 // setAsideToAnnounce reports whether p needs an announcement, and has been taken care of. A write that would be refused
@@ -134,24 +145,34 @@ func (b *batch) setAsideToAnnounce(p *pending) bool {
 	return true
 }
 
-// parkToAnnounce lets a first announcement close if the write goes on to wait for something else, such as a dead
-// mount's places. A second is held until the outcome, so that the write cannot starve.
+// parkToAnnounce lets a first announcement close, since the write may go on to wait for a dead mount's places, and
+// servers can vouch meanwhile. It is made again in time for the end of that wait. Any later one is held until the
+// outcome, so that the write cannot starve.
 func (seq *sequencer) parkToAnnounce(ctx context.Context, p *pending, needs []announce.Need) {
 	seq.Announced.Add(1)
 	seq.parkUntil(ctx, p, func() *api.Error {
-		release := seq.board.Announce(ctx, needs)
-		if !p.announced {
-			p.announced = true
-			release()
-			return nil
-		}
+		undecided, decided := context.WithCancel(ctx)
 		done := p.done
 		p.done = func(outcome *api.Outcome) {
-			release()
+			decided()
 			if done != nil {
 				done(outcome)
 			}
 		}
+		began := time.Now()
+		release := seq.board.Announce(undecided, needs)
+		if p.announced {
+			context.AfterFunc(undecided, release)
+			return nil
+		}
+		p.announced = true
+		release()
+		pause := leases.Term - 2*time.Since(began)
+		seq.tasks.Go(func() {
+			if retry.Sleep(undecided, pause) {
+				context.AfterFunc(undecided, seq.board.Announce(undecided, needs))
+			}
+		})
 		return nil
 	})
 }

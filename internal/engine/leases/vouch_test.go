@@ -4,14 +4,18 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/engine/announce"
 	"github.com/coppicefs/coppice/internal/engine/commit"
 	"github.com/coppicefs/coppice/internal/engine/commit/committest"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
+	"github.com/coppicefs/coppice/internal/engine/leases"
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
 	"github.com/coppicefs/coppice/internal/sdk/lease"
 )
@@ -203,6 +207,23 @@ var vouchingCases = map[string]func(*world, *mount){
 			w.Error("it is still found")
 		}
 	},
+	"the modes of a deep chain are announced as one area": func(w *world, _ *mount) {
+		var modes []*api.Op
+		deep := "/x"
+		for range 400 {
+			deep += "/d"
+			modes = append(modes, chmod(deep, 0o700))
+		}
+		w.expectAtOnce(op("mkdir " + deep + " -p"))
+		committest.Pass(3 * time.Second)
+		slices.Reverse(modes)
+		w.expectAnnounced(modes...)
+		node := w.committer()
+		row, err := catalog.Announced.Get(node.Log.Catalog(w.Context(), node.Latest()), "")
+		if paths := row.Value.GetPaths(); !slices.Equal(paths, []string{"/x"}) {
+			w.Errorf("%q are announced (%v)", paths, err)
+		}
+	},
 	"a transaction of many directories is announced within the row's bound": func(w *world, _ *mount) {
 		var makes, moves []*api.Op
 		for i := range 600 {
@@ -238,4 +259,21 @@ func TestNothingThatIsVouchedForIsStale(t *testing.T) {
 			simulateWith(t, faults, options, func(w *world) { w.check(w.play(seed)) })
 		})
 	}
+}
+
+func TestAMoveWaitsOutItsTermWhileADeadMountsPlaceIsRecalled(t *testing.T) {
+	const term = 8 * shortestTerm
+	simulateWith(t, fakestore.Faults{}, commit.Options{Crowd: 1, VouchFor: term}, func(w *world) {
+		dead, walker := w.holder("/a/b"), w.mount(lease.Options{})
+		committest.Pass(5 * time.Second)
+		dead.cut.Store(true)
+		w.failOver() // The new committer waits a whole term for it.
+		var meanwhile sync.WaitGroup
+		defer meanwhile.Wait()
+		meanwhile.Go(func() {
+			time.Sleep(leases.Term * 2 / 3)
+			walker.expectReads(1, "/a/b/c")
+		})
+		w.expectWait(leases.Term, leases.Term+term/2, op("mv /a /moved"))
+	})
 }
