@@ -18,6 +18,9 @@ const maxDivideWork = 32 << 20
 // So a test with small nodes divides small batches too.
 func (e *Editor) branchJobs() int { return e.nodes.Format.Fanout * 3 / 4 }
 
+// workerJobs is how many jobs are worth waking another core for.
+func (e *Editor) workerJobs() int { return e.nodes.Format.Fanout / 2 }
+
 // WorthSpreading reports whether Spread would do any of so many jobs.
 func (e *Editor) WorthSpreading(jobs int) bool { return jobs > e.branchJobs() }
 
