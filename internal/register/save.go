@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"github.com/coppicefs/coppice/internal/base/stage"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -157,6 +158,7 @@ func (n *Node) writeRecord() error {
 	data := encode(recordWith(record, nil))
 	err := n.memo.around(record.GetIdentity(), data, trust, func() error { return n.disk.Save(data, parcelsOf(record)...) })
 	took := time.Since(began)
+	stage.Note("r.sync", took)
 	if err != nil && s.err == nil {
 		n.logger.Error("register: stepping aside until the disk can be written", "error", err)
 	}

@@ -3,6 +3,8 @@ package server
 import (
 	"cmp"
 	"context"
+	"github.com/coppicefs/coppice/internal/base/stage"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -34,6 +36,7 @@ type call struct {
 	response api.Response
 	size     int // It is that of the encoded response, once a read is finished.
 
+	t0     time.Time
 	held   bool
 	asked  bool           // The holders of the files that it reads have been asked about them.
 	search *leases.Search // This has those whom its lookup has met so far.
@@ -46,6 +49,13 @@ func (c *call) finish() {
 	if c.response.GetOutcome() == nil {
 		c.size = proto.Size(&c.response)
 		c.chargeAnswer()
+	}
+	if !c.held && stage.Pick() {
+		if c.response.GetOutcome() != nil {
+			stage.Since("f.write", c.t0)
+		} else {
+			stage.Since("f.read", c.t0)
+		}
 	}
 	c.session.pass.Note(cmp.Or(c.response.GetError(), c.response.GetOutcome().GetError()))
 	c.session.queue(c)
@@ -103,6 +113,7 @@ func (c *call) fail(err error) {
 // begin charges the token for a request, and only then decodes it and starts on it.
 // An error ends the session: the request is malformed, or even refusals have piled up.
 func (c *call) begin(encoded []byte) error {
+	c.t0 = time.Now()
 	se, size := c.session, len(encoded)
 	c.charged = callBytes + int64(size)
 	if size > smallRequest {

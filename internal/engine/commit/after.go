@@ -93,6 +93,7 @@ type following struct {
 
 func (seq *sequencer) parkForLeader(ctx context.Context, p *pending) {
 	seq.Parked.Add(1)
+	p.why = "after"
 	f, leader := &seq.followers, writeID{p.id.client, p.leader}
 	f.mu.Lock()
 	defer f.mu.Unlock()

@@ -137,6 +137,7 @@ func (b *batch) mustWait(p *pending) bool {
 // Most writes wait only once, as a rename does for the finish of its file. So the first time, a write that can be done
 // beside others simply joins the next batch.
 func (b *batch) wait(p *pending) {
+	p.why = "exact"
 	again := p.waited
 	p.waited = true
 	if p.ticket != 0 || (p.plan.Local && !again) {

@@ -55,6 +55,7 @@ func (s *loopSource) Load(ref *block.Ref, decode block.Decoder) (any, error) {
 // park takes a request off the loop, so that one cold path stalls nobody else.
 // A rehearsal of it fetches just the blocks that it needs, and then it queues again.
 func (seq *sequencer) park(ctx context.Context, p *pending) {
+	p.why = "cold"
 	seq.ahead.noteMiss()
 	seq.parkUntil(ctx, p, func() *api.Error {
 		ctx, cancel := context.WithTimeout(ctx, parkTimeout)

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"github.com/coppicefs/coppice/internal/base/stage"
 	"slices"
 	"time"
 
@@ -29,13 +30,14 @@ const MaxUnpublished = 2*maxFlights + 1
 
 // flight is a sealed commit on its way to being published.
 type flight struct {
-	id      commitlog.ID
-	answers []*pending
-	timeMs  int64     // This is the commit's own time,
-	dated   time.Time // and this is the same instant by the monotonic clock.
-	sealed  time.Time
-	ready   chan struct{} // It is closed once the commit is stored, or else has its pack for the backlog.
-	pack    []byte
+	id                                 commitlog.ID
+	answers                            []*pending
+	timeMs                             int64     // This is the commit's own time,
+	dated                              time.Time // and this is the same instant by the monotonic clock.
+	sealed                             time.Time
+	ready                              chan struct{} // It is closed once the commit is stored, or else has its pack for the backlog.
+	pack                               []byte
+	packed, stored, gate, swing, swung time.Time
 }
 
 func (f *flight) isReady() bool {
@@ -51,6 +53,8 @@ func (seq *sequencer) store(ctx context.Context, f *flight, canonical []byte, ba
 	seq.cfg.AtPoint(ctx, BeforeStore)
 	fresh := blockstore.Fresh{ID: f.id.Pack(), Pack: commitlog.PackCommit(f.id.Hash, canonical), BaseBlocks: baseBlocks}
 	seq.cfg.Log.BlockStore.Send(fresh)
+	f.packed = time.Now()
+	stage.Note("c.kib", time.Duration(len(fresh.Pack))*time.Microsecond)
 	if seq.backlog.await(ctx, seq.root.Head.Number) != nil {
 		return
 	}
@@ -69,6 +73,7 @@ func (seq *sequencer) store(ctx context.Context, f *flight, canonical []byte, ba
 		seq.end(fmt.Errorf("%w: %w", errNoStore, err))
 		return
 	}
+	f.stored = time.Now()
 	close(f.ready)
 }
 
@@ -80,6 +85,7 @@ func (seq *sequencer) storeEpochRecord(ctx context.Context) error {
 // publisher swings the root along an epoch's flights, in order, each time as far as the gate allows: see backlog.go.
 type publisher struct {
 	*sequencer
+	gate    time.Time
 	swungTo commitlog.Root
 	waiting []*flight // These are not published.
 	atGate  int       // So many of them are ready, and the backlog has them.
@@ -179,8 +185,15 @@ func (p *publisher) swingThrough(ctx context.Context, passage passage) error {
 	}
 	next.Unstored = passage.head - passage.stored
 	next.Delay = p.delayOf(flights)
+	t0 := time.Now()
 	if err := p.swing(ctx, p.swungTo.Encode(), next.Encode(), passage.cargo); err != nil {
 		return err
+	}
+	for _, f := range flights {
+		if f.stored.After(p.gate) {
+			p.gate = f.stored
+		}
+		f.gate, f.swing, f.swung = p.gate, t0, time.Now()
 	}
 	if next.Delay != p.swungTo.Delay {
 		p.delays.add(next.Delay)
@@ -263,6 +276,17 @@ func (seq *sequencer) allowPublish(ctx context.Context) error {
 
 func (f *flight) answer() {
 	for _, p := range f.answers {
+		if stage.Pick() && !f.swung.IsZero() {
+			stage.Note("c.1queue"+p.why, f.dated.Sub(p.t0))
+			stage.Note("c.2loop", f.sealed.Sub(f.dated))
+			stage.Note("c.3pack", f.packed.Sub(f.sealed))
+			stage.Note("c.4put", f.stored.Sub(f.packed))
+			stage.Note("c.5order", f.gate.Sub(f.stored))
+			stage.Note("c.6turn", f.swing.Sub(f.gate))
+			stage.Note("c.7swing", f.swung.Sub(f.swing))
+			stage.Since("c.8answer", f.swung)
+			stage.Since("c.all", p.t0)
+		}
 		p.answer(p.outcome)
 	}
 }

@@ -41,6 +41,8 @@ type pending struct {
 	founder string
 	count   int // of operations, and at least 1
 
+	t0         time.Time
+	why        string
 	size       int
 	arrival    int64              // It orders the requests of a lane.
 	ticket     int64              // It orders the requests that have had to wait for a later commit, and is 0 for the others.
@@ -79,6 +81,7 @@ func newPending(req *Request, done func(*api.Outcome)) *pending {
 		id: writeID{commitlog.ClientID(w.GetClient()), w.GetSequence()}, awaited: w.GetAwaited(), who: req.GetWho(),
 		founder: req.GetFounder(),
 	}
+	p.t0 = time.Now()
 	p.after = w.GetAfter()
 	p.size, p.closes = p.plan.Bytes(), p.plan.ClosesCommit()
 	for _, external := range req.GetExternals() {

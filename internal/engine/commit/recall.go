@@ -243,6 +243,7 @@ func (b *batch) setAsideForMounts(p *pending) bool {
 }
 
 func (seq *sequencer) parkToRecall(ctx context.Context, p *pending, paths []leases.Conflict) {
+	p.why = "recall"
 	seq.Recalls.Add(1)
 	seq.parkUntil(ctx, p, func() *api.Error {
 		recalls := make([]*leases.Recall, len(paths))
@@ -304,6 +305,7 @@ func (b *batch) keepsOpenFiles(step plan.Step) bool {
 
 // parkToAsk sets p aside while the mounts whose files or locks concern it are asked about those.
 func (seq *sequencer) parkToAsk(ctx context.Context, p *pending) {
+	p.why = "ask"
 	seq.parkUntil(ctx, p, func() *api.Error {
 		questions, err := seq.questionsFor(ctx, p)
 		if err != nil {

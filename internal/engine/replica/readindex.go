@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"github.com/coppicefs/coppice/internal/base/stage"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -43,6 +44,10 @@ type readIndex struct {
 
 // WithLatest calls read once a read index request that begins after now has ended. It stands for some reads.
 func (r *Replica) WithLatest(reads int, read Reader) {
+	if stage.Pick() {
+		t0, inner := time.Now(), read
+		read = func(s *commitlog.State, err error) { stage.Since("i.all", t0); inner(s, err) }
+	}
 	r.readIndex.mu.Lock()
 	r.readIndex.waiting = append(r.readIndex.waiting, read)
 	r.readIndex.reads += reads
@@ -117,13 +122,16 @@ func (x *readIndex) noteTime(took time.Duration) {
 func (r *Replica) requestReadIndex(ctx context.Context, readers []Reader, ended func()) {
 	ctx, cancel := context.WithTimeout(ctx, indexRequestTimeout)
 	defer cancel()
+	t0 := time.Now()
 	root, err := r.readRoot(ctx)
+	t0 = stage.Since("i.root", t0)
 	ended()
 	var s *commitlog.State
 	if err == nil {
 		r.Learn(root.Head)
 		s, err = r.AtLeast(ctx, root.Head.Number)
 	}
+	stage.Since("i.replay", t0)
 	for _, read := range readers {
 		read(s, err)
 	}

@@ -5,8 +5,10 @@ package ghost
 import (
 	"cmp"
 	"errors"
+	"github.com/coppicefs/coppice/internal/base/stage"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 )
@@ -35,6 +37,7 @@ func (g *Ghost) Stat(path string) (fuse.Attr, error) {
 
 // Mkdir is mkdir(2).
 func (g *Ghost) Mkdir(path string) error {
+	defer stage.Since("g.mkdir", time.Now())
 	c := g.begin()
 	defer c.end()
 	return againIfStale(func() error { return c.mkdir(path) })
@@ -63,6 +66,7 @@ func (c *call) mkdir(path string) error {
 
 // Rename is rename(2), to a name that is free.
 func (g *Ghost) Rename(from, to string) error {
+	defer stage.Since("g.rename", time.Now())
 	c := g.begin()
 	defer c.end()
 	return againIfStale(func() error { return c.rename(from, to) })
@@ -137,13 +141,16 @@ func (g *Ghost) openBy(open func(*File, string) error, path string, flags uint32
 }
 
 func (f *File) create(path string) error {
+	t0 := time.Now()
 	dir, leaf, err := f.call.parent(path)
+	t0 = stage.Since("g.walk", t0)
 	if err != nil {
 		return err
 	}
 	if err := f.createIn(dir, leaf); err != nil {
 		return err
 	}
+	defer stage.Since("g.getattr", stage.Since("g.lookup", t0))
 	// The directory is unlocked by now, which is why a mount for all users commits in this GETATTR.
 	if err := f.call.permit(&f.entry); err != nil {
 		f.release()
@@ -191,6 +198,7 @@ func (f *File) open(path string) (err error) {
 
 // Write is write(2).
 func (f *File) Write(data []byte) error {
+	defer stage.Since("g.write", time.Now())
 	c := f.call
 	for part := range slices.Chunk(data, maxWrite) {
 		err := c.ask(f.entry.inode, func(h fuse.InHeader) fuse.Status {
@@ -250,6 +258,9 @@ func (f *File) read(size int, flags uint32) (data []byte, err error) {
 
 // Close is close(2) of the only descriptor.
 func (f *File) Close() error {
+	if f.flags != syscall.O_RDONLY {
+		defer stage.Since("g.close", time.Now())
+	}
 	c := f.call
 	defer c.end()
 	defer f.release()

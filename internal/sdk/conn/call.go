@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"github.com/coppicefs/coppice/internal/base/stage"
 	"slices"
 	"sync"
 	"time"
@@ -83,6 +84,13 @@ func (s *session) exchange(ctx context.Context, c *call) (*api.Response, *api.Er
 	}
 	if len(c.encoded) > api.MaxWrite {
 		return nil, api.Errorf(api.Code_INVALID, "", "the request is over %d bytes", api.MaxWrite)
+	}
+	if stage.Pick() && c.request.GetPoll() == nil {
+		name := "x.read"
+		if w := c.request.GetWrite(); w != nil {
+			name = "x." + w.Kind()
+		}
+		defer stage.Since(name, time.Now())
 	}
 	s.enqueue(c)
 	select {

@@ -2,6 +2,7 @@ package peer
 
 import (
 	"context"
+	"github.com/coppicefs/coppice/internal/base/stage"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -43,6 +44,10 @@ func (p *Peers) Forward(req *commit.Request, done func(*api.Outcome)) {
 }
 
 func (f *forwarder) send(req *commit.Request, done func(*api.Outcome)) bool {
+	if req.GetWrite() != nil && stage.Pick() {
+		t0, inner := time.Now(), done
+		done = func(o *api.Outcome) { stage.Since("f.forward", t0); inner(o) }
+	}
 	req.Id = f.last.Add(1)
 	encoded, err := proto.Marshal(req)
 	f.mu.Lock()
