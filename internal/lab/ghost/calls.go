@@ -73,14 +73,17 @@ func (g *Ghost) Rename(from, to string) error {
 }
 
 func (c *call) rename(from, to string) error {
+	c.tag = "ren1"
 	oldDir, oldLeaf, err := c.parent(from)
 	if err != nil {
 		return err
 	}
+	c.tag = "ren2"
 	newDir, newLeaf, err := c.parent(to)
 	if err != nil {
 		return err
 	}
+	c.tag = "ren3"
 	dirs := slices.Compact([]*inode{oldDir.inode, newDir.inode})
 	slices.SortFunc(dirs, func(a, b *inode) int { return cmp.Compare(a.number, b.number) })
 	for _, dir := range dirs {
@@ -102,6 +105,7 @@ func (c *call) rename(from, to string) error {
 			return err
 		}
 	}
+	c.tag = ""
 	err = c.ask(oldDir.inode, func(h fuse.InHeader) fuse.Status {
 		return c.handlers.Rename(nil, &fuse.RenameIn{InHeader: h, Newdir: newDir.number}, oldLeaf, newLeaf)
 	})
@@ -142,14 +146,17 @@ func (g *Ghost) openBy(open func(*File, string) error, path string, flags uint32
 
 func (f *File) create(path string) error {
 	t0 := time.Now()
+	f.call.tag = "new1"
 	dir, leaf, err := f.call.parent(path)
 	t0 = stage.Since("g.walk", t0)
 	if err != nil {
 		return err
 	}
+	f.call.tag = "new2"
 	if err := f.createIn(dir, leaf); err != nil {
 		return err
 	}
+	f.call.tag = ""
 	defer stage.Since("g.getattr", stage.Since("g.lookup", t0))
 	// The directory is unlocked by now, which is why a mount for all users commits in this GETATTR.
 	if err := f.call.permit(&f.entry); err != nil {

@@ -4,8 +4,11 @@ package ghost
 
 import (
 	"errors"
+	"fmt"
+	"github.com/coppicefs/coppice/internal/base/stage"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 )
@@ -13,8 +16,10 @@ import (
 // call is one system call, or an open with all up to its close.
 type call struct {
 	*Ghost
-	thread uint32
-	used   []*inode
+	thread  uint32
+	tag, at string
+	used    []*inode
+	left    int
 }
 
 // entry is an inode, and the attributes that the call was last told of.
@@ -42,6 +47,12 @@ func (c *call) ask(n *inode, request func(fuse.InHeader) fuse.Status) error {
 	if c.gate.pass() != nil {
 		return syscall.ENOTCONN
 	}
+	t0 := time.Now()
+	defer func() {
+		if c.tag != "" && time.Since(t0) > 6*time.Millisecond {
+			stage.Since("w."+c.tag+"."+c.at, t0)
+		}
+	}()
 	status := request(fuse.InHeader{NodeId: n.number, Caller: fuse.Caller{Owner: c.owner, Pid: c.thread}})
 	if c.gate.pass() != nil {
 		return syscall.ECONNABORTED
@@ -64,6 +75,7 @@ func (c *call) refresh(e *entry) error {
 	if e.fresh {
 		return nil
 	}
+	c.at = "attr" + fmt.Sprint(min(c.left, 3))
 	var out fuse.AttrOut
 	err := c.ask(e.inode, func(h fuse.InHeader) fuse.Status {
 		return c.handlers.GetAttr(nil, &fuse.GetAttrIn{InHeader: h}, &out)
@@ -81,6 +93,7 @@ func (c *call) permit(e *entry) error {
 }
 
 func (c *call) lookup(dir entry, leaf string) (entry, error) {
+	c.at = "look" + fmt.Sprint(min(c.left, 3))
 	var out fuse.EntryOut
 	err := c.ask(dir.inode, func(h fuse.InHeader) fuse.Status {
 		if answer, ok := c.quick.LookupAtOnce(&h, leaf, &out); ok {
@@ -130,6 +143,7 @@ func (c *call) stepLocked(dir entry, leaf string) (entry, error) {
 func (c *call) parent(path string) (dir entry, leaf string, err error) {
 	dir = entry{inode: &c.names.root}
 	for rest := strings.TrimPrefix(path, "/"); ; {
+		c.left = strings.Count(rest, "/")
 		if err := c.permit(&dir); err != nil {
 			return entry{}, "", err
 		}
