@@ -2,11 +2,14 @@ package namespace
 
 import (
 	"errors"
+	"github.com/coppicefs/coppice/internal/base/stage"
 	"slices"
 
 	"github.com/coppicefs/coppice/internal/base/parallel"
 	"github.com/coppicefs/coppice/internal/core/block"
 )
+
+var spreadKnob = stage.Knob("SPREAD", 1)
 
 // MaxWorkers is the most Editors that Spread hands out at once.
 const MaxWorkers = 16
@@ -28,7 +31,7 @@ func (e *Editor) Spread(scopes []Scope, growth Totals, src block.Source, do func
 
 	d := e.divide(scopes, growth)
 	done, outcomes := make([]bool, len(scopes)), make([]outcome, len(d.small))
-	subs := make([]*Editor, min(MaxWorkers, len(d.small), len(scopes)/(2*e.branchJobs())+1))
+	subs := make([]*Editor, min(MaxWorkers, len(d.small), len(scopes)*spreadKnob/(2*e.branchJobs())+1))
 	for i := range subs {
 		subs[i] = &Editor{meter: e.part(len(subs)), nodes: e.nodes, root: e.root, version: e.version, timeMs: e.timeMs, top: new(Entry), parent: e}
 		subs[i].worker, subs[i].BeforeFormat6 = i, e.BeforeFormat6

@@ -23,7 +23,9 @@ const (
 // fillInOrder applies the requests that follow no other, then those that follow only these, and so on.
 // Each kind is done side by side.
 func (b *batch) fillInOrder(requests []*pending) {
-	b.taken = make(map[writeID]*pending, len(requests))
+	if b.taken == nil {
+		b.taken = make(map[writeID]*pending, len(requests))
+	}
 	for range maxRounds {
 		var early []*pending
 		due := requests[:0]

@@ -20,6 +20,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"github.com/coppicefs/coppice/internal/base/stage"
 	"log/slog"
 	"math/rand/v2"
 	"sync/atomic"
@@ -72,7 +73,7 @@ type Options struct {
 }
 
 func (o Options) withDefaults() Options {
-	o.Cadence = cmp.Or(o.Cadence, 15*time.Millisecond)
+	o.Cadence = cmp.Or(o.Cadence, time.Duration(stage.Knob("CADENCE", 15))*time.Millisecond)
 	o.CheckpointEvery = cmp.Or(o.CheckpointEvery, defaultCheckpointEvery)
 	o.MaxBatch = cmp.Or(o.MaxBatch, 16384)
 	o.MaxQueue = cmp.Or(o.MaxQueue, 64<<20)

@@ -15,6 +15,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"github.com/coppicefs/coppice/internal/base/stage"
 	"slices"
 	"sync"
 	"time"
@@ -37,6 +38,9 @@ const (
 	// reportCopyAfter is how long a checkpoint waits for a copy before an operator is told.
 	reportCopyAfter = time.Minute
 )
+
+var atOnce = stage.Knob("ATONCE", 1)
+var topUps = stage.Knob("TOPUP", 0)
 
 // owedCopy is work that some commits need before they have both their copies.
 type owedCopy struct {
@@ -146,7 +150,7 @@ func (c *Committer) raceCopies(ctx context.Context, id segment.ID, pack []byte) 
 	for i, key := range keys {
 		ctx := ctx
 		// Writers wait for this race, unless their epoch has segments. A third PUT joins it if that costs few bytes.
-		if i == 0 && len(pack) <= maxThirdBytes && !segment.Marked(id.First.Nonce) {
+		if i < atOnce && len(pack) <= maxThirdBytes && !segment.Marked(id.First.Nonce) {
 			ctx = objstore.HedgeAtOnce(ctx)
 		}
 		c.owed.tasks.Go(func() { results <- result{key, c.putWhileMoving(ctx, key, pack)} })

@@ -274,6 +274,12 @@ func (q *queue) take(maxOps int) []*pending {
 	return batch
 }
 
+func (q *queue) takeLate(maxOps int) []*pending {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.small.take(nil, maxOps, maxBatchBytes/4)
+}
+
 // await reports whether a request is waiting, once one is or something else has happened.
 func (q *queue) await(ctx context.Context, interrupt <-chan struct{}) bool {
 	select {

@@ -2,6 +2,7 @@ package commit
 
 import (
 	"context"
+	"github.com/coppicefs/coppice/internal/base/stage"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -163,11 +164,23 @@ func (seq *sequencer) commit(ctx context.Context, pace *time.Timer, checkpoint *
 	if err != nil {
 		return err
 	}
+	stage.Since("l.begin", began)
+	serial := seq.Serial.Load()
 	seq.leases.BeginBatch()
 	if c.Number == seq.checkpoints.placeholdersAt {
 		b.housekeeping = true
 	} else if b.fillWithWaiting(seq.admit(head, seq.queue.takeWaiting())) {
 		b.fillInOrder(seq.admit(head, seq.queue.take(seq.cfg.MaxBatch)))
+		for range topUps {
+			if time.Since(began) >= seq.cfg.Cadence {
+				break
+			}
+			late := seq.queue.takeLate(seq.cfg.MaxBatch - len(b.taken))
+			if len(late) == 0 {
+				break
+			}
+			b.fillInOrder(seq.admit(head, late))
+		}
 	}
 	b.close()
 	seq.followers.wake(b.answers)
@@ -176,9 +189,13 @@ func (seq *sequencer) commit(ctx context.Context, pace *time.Timer, checkpoint *
 		return nil
 	}
 	seq.leases.EndBatch(c.Number)
+	t0 := stage.Since("l.fill", began)
 	canonical := b.seal(seq.lastSize + seq.lastSize/4)
 	f := &flight{id: c.ID, answers: b.answers, ready: make(chan struct{}), timeMs: c.TimeMs, dated: began, sealed: time.Now()}
 	seq.tasks.Go(func() { seq.store(ctx, f, canonical, b.baseBlocks.Blocks()) })
+	stage.Since("l.seal", t0)
+	stage.Note("l.writes", time.Duration(len(b.answers))*time.Millisecond)
+	stage.Note("l.serial", time.Duration(seq.Serial.Load()-serial)*time.Millisecond)
 	seq.lastSize = c.Size
 	seq.loneWriter = commitlog.ClientID{}
 	if len(b.answers) == 1 {

@@ -186,6 +186,28 @@ func (l *Loader) StateAt(ctx context.Context, s *State, head ID) (*State, error)
 	return s, nil
 }
 
+// Anticipate returns s after the next commit of its epoch, once that has been fed here. Nothing says that this commit
+// will be published. It returns nil if ctx ends first, or if the replay would have to fetch a block.
+// It may run beside the Loader's other methods.
+func (l *Loader) Anticipate(ctx context.Context, s *State) *State {
+	id := ID{Number: s.Number + 1, Epoch: s.Head.Epoch}
+	l.BlockStore.Await(ctx, id.Pack())
+	if ctx.Err() != nil {
+		return nil
+	}
+	c, err := l.Commit(ctx, id)
+	if err != nil {
+		return nil
+	}
+	over, cancel := context.WithCancel(ctx)
+	cancel()
+	next, err := l.advance(over, l.BlockStore.Urgent(over), s, []*Commit{c}, replayOptions{counts: &l.Counts})
+	if err != nil {
+		return nil
+	}
+	return next
+}
+
 // guide replays the catalog alone: the tree's blocks may have moved, and only the newest catalog knows where. It returns a state that has that.
 func (l Log) guide(ctx context.Context, s *State, commits []*Commit) (*State, error) {
 	d := NewDraft(l.BlockStore.Urgent(ctx), s)

@@ -76,7 +76,8 @@ func (r *Replica) Latest(ctx context.Context) (*commitlog.State, error) {
 
 func (r *Replica) runReadIndex(ctx context.Context) {
 	var usual float64 // readers per request, of late
-	slots := make(chan struct{}, maxRequests)
+	most, overlap := stage.Knob("MAXREQ", maxRequests), time.Duration(stage.Knob("OVERLAP", 2000))*time.Microsecond
+	slots := make(chan struct{}, most)
 	for {
 		select {
 		case <-r.readIndex.wake:
@@ -100,7 +101,7 @@ func (r *Replica) runReadIndex(ctx context.Context) {
 		})
 		select {
 		case <-ended:
-		case <-time.After(max(overlapAfter, r.IndexRequestGap(), r.QuickestIndex()/maxRequests)):
+		case <-time.After(max(overlap, r.IndexRequestGap(), r.QuickestIndex()/time.Duration(most))):
 		}
 		usual += (float64(reads) - usual) / 32
 		gap := r.LeastIndexGap()

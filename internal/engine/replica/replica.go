@@ -6,7 +6,9 @@
 package replica
 
 import (
+	"cmp"
 	"context"
+	"github.com/coppicefs/coppice/internal/base/stage"
 	"log/slog"
 	"slices"
 	"sync"
@@ -47,7 +49,8 @@ type Replica struct {
 	readIndex    readIndex
 	versionCache *versionCache
 	locator      *locator
-	decoders     chan struct{}                // It has a slot for each commit that is being decoded for a Feed.
+	decoders     chan struct{} // It has a slot for each commit that is being decoded for a Feed.
+	early        earlyReplay
 	missed       commitlog.ID                 // the last target that Run failed to reach
 	confirmed    atomic.Pointer[commitlog.ID] // It is at least the target. Changing it takes the mutex.
 	stuck        atomic.Pointer[error]
@@ -173,6 +176,7 @@ func (r *Replica) Run(ctx context.Context) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	wg.Go(func() { r.runReadIndex(ctx) })
+	defer r.early.drop()
 
 	var reloaded chan *commitlog.State // not nil while a reload runs
 	reload := func(from *commitlog.State) {
@@ -199,7 +203,12 @@ func (r *Replica) Run(ctx context.Context) {
 		if s := r.Current(); s != nil && s.NeedsReload() && !led && reloaded == nil {
 			reload(nil)
 		}
+		if !led && stage.Knob("EARLY", 0) == 1 {
+			r.early.extend(ctx, &r.loader, r.Current())
+		}
 		select {
+		case s := <-r.early.next:
+			r.early.receive(s)
 		case s := <-reloaded:
 			if reloaded = nil; s != nil && !r.adopt(s) {
 				reload(s)
@@ -224,9 +233,16 @@ func (r *Replica) follow(ctx context.Context, timeout time.Duration) (led bool, 
 	now := r.Current()
 	switch {
 	case s != nil && (now == nil || s.Number > now.Number || s.Base > now.Base || now.Damage != nil):
+		r.early.drop()
 	case target.Number == 0 || now != nil && now.Number == target.Number:
 		return led, nil
 	default:
+		s = r.early.take(target)
+		if s != nil && s.Head == target {
+			break
+		}
+		stage.Note("i.missed", 0)
+		now = cmp.Or(s, now)
 		// Damage is taken for real only once an attempt has failed: the store may have garbled its answers.
 		r.loader.PastDamage = timeout > firstTimeout || now != nil && now.Damage != nil
 		if timeout > firstTimeout {
@@ -321,6 +337,7 @@ func (r *Replica) adopt(reloaded *commitlog.State) bool {
 	}
 	s, err := r.log.CatchUpAtOnce(reloaded, r.Current())
 	if err == nil {
+		r.early.drop()
 		r.publish(s)
 	}
 	return err == nil

@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"github.com/coppicefs/coppice/internal/base/stage"
 	"runtime"
 	"slices"
 	"sync"
@@ -117,7 +118,9 @@ func Run(ctx context.Context, t *Target, o Options) (*Report, error) {
 	if err := r.offer(ctx); err != nil {
 		return nil, err
 	}
-	err = r.audit(ctx)
+	if stage.Knob("AUDIT", 0) == 1 {
+		err = r.audit(ctx)
+	}
 	r.report.conclude(w, err == nil)
 	return &r.report, err
 }

@@ -100,7 +100,7 @@ func (p *Peers) runForwarder(ctx context.Context, committer PeerClient) error {
 		_ = f.out.Drain(ctx, func(frame [][]byte) error {
 			err := stream.Send(&Forwarded{Requests: frame})
 			if len(frame) > 1 && len(frame) < fullFrame {
-				time.Sleep(max(forwardGap, p.cfg.ServerList.Gap()))
+				time.Sleep(max(fwdKnob, p.cfg.ServerList.Gap()))
 			}
 			return err
 		})

@@ -2,6 +2,7 @@ package peer
 
 import (
 	"context"
+	"github.com/coppicefs/coppice/internal/base/stage"
 	"maps"
 	"slices"
 	"sync"
@@ -20,6 +21,9 @@ const (
 	// as a burst of tens of megabytes, and all else that a relay sends waits behind its copies.
 	feedFanout = 2
 )
+
+var gapKnob = time.Duration(stage.Knob("GAP", 200)) * time.Microsecond
+var fwdKnob = time.Duration(stage.Knob("FWD", 2000)) * time.Microsecond
 
 // ServerList is the servers that are running, members or not. The leader hears from each
 // and tells them all. It is only a hint: a server that is wrongly on it, or off it, costs time.
@@ -61,7 +65,7 @@ func (r *ServerList) Touch() {
 // Gap is the least time between one server's messages of a kind to the leader, under
 // load. It grows with the cluster, so that what the leader has to answer does not.
 func (r *ServerList) Gap() time.Duration {
-	return min(max(time.Duration(len(*r.Servers()))*gapPerServer, minGap), maxGap)
+	return min(max(time.Duration(len(*r.Servers()))*gapKnob, minGap), maxGap)
 }
 
 // Changes returns a channel that is closed when the list next changes.

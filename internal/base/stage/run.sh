@@ -1,0 +1,10 @@
+#!/bin/bash
+# run.sh "FLAGS" "SETTINGS"...: each call takes the next of the settings.
+flags=$1; shift
+n=$(cat /tmp/turn 2>/dev/null || echo 0); echo $((n+1)) > /tmp/turn
+all=("$@"); set=${all[$((n % $#))]}
+export STAGE_DIR=$(mktemp -d -p /dev/shm) AWS_EC2_METADATA_DISABLED=true
+echo "$set"
+env $set ./coppice bench lab --via ghost --allow-other --entries 30000 --large-run 10000 --warmup 12s --duration 14s --seed 7 $flags 2>&1 |
+  grep -E '^(answered|writes|reads|servers|store|mounts|wrong)|loop is' | cut -c11-82
+python3 internal/base/stage/table.py $STAGE_DIR 12 ${ROWS:-c. l. f. g. i. r. x.read x.writing}; rm -r $STAGE_DIR
