@@ -5,7 +5,7 @@ for f in glob.glob(d+'/*'):
     for l in open(f):
         p=l.split()
         if len(p)==3: rows.append((int(p[0]),p[1],int(p[2])))
-end=max(t for t,n,v in rows if n=='g.close')-1500
+end=max([t for t,n,v in rows if n=='g.close'] or [t for t,n,v in rows if n=='x.put'])-1500
 by=collections.defaultdict(list)
 for t,n,v in rows:
     if end-secs*1000<=t<=end: by[n].append(v/1000)
