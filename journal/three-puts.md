@@ -33,3 +33,5 @@ With three real servers on three cores of a busy machine, and 400 lone writes th
 |---|---|---|
 | two at once | 23.5 / 76, 24.1 / 70 | 3.25 |
 | three | 20.4 / 63, 20.4 / 62 | 3.6 (0fba283: 4.1) |
+
+A commit that many writes wait for has since been given [a fourth PUT](where-a-commit-waits.md), at a higher budget.
