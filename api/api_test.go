@@ -1,12 +1,9 @@
 package api
 
 import (
-	"errors"
 	"slices"
 	"strings"
 	"testing"
-
-	"google.golang.org/protobuf/proto"
 )
 
 func TestAPathIsValidIfEachOfItsNamesIs(t *testing.T) {
@@ -24,18 +21,4 @@ func TestAPathIsValidIfEachOfItsNamesIs(t *testing.T) {
 		}
 	}
 	try("/", 6)
-}
-
-func TestPackedStatsAreSentAsTheyWere(t *testing.T) {
-	entry := &Entry{Name: "a", Attrs: map[string][]byte{UIDAttr: []byte("7")}}
-	for _, stats := range []*Stats{{}, {Version: 3, Found: []*Found{{Entry: entry}, {}}, Directories: []*Found{{Path: "/"}}}} {
-		encoded, err := proto.Marshal(&Response{Id: 1, Response: &Response_Stats{Stats: stats.Packed()}})
-		got := new(Response)
-		if err := errors.Join(err, Decode(encoded, got)); err != nil {
-			t.Fatal(err)
-		}
-		if !proto.Equal(got, &Response{Id: 1, Response: &Response_Stats{Stats: stats}}) {
-			t.Errorf("%v arrived as %v", stats, got)
-		}
-	}
 }

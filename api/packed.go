@@ -56,15 +56,6 @@ func DecodePacked(data []byte) *Outcome {
 	return o
 }
 
-// Packed returns Stats that are sent just as s is, but hold only their encoding. If that fails, it returns s.
-func (s *Stats) Packed() *Stats {
-	encoded, err := proto.Marshal(s)
-	if err != nil {
-		return s
-	}
-	return &Stats{unknownFields: encoded}
-}
-
 func malformedOutcome(err error) *Outcome {
 	return &Outcome{Error: Errorf(Code_UNKNOWN, "", "the committer's answer is malformed: %v", err)}
 }

@@ -43,10 +43,6 @@ func (c *call) finish() {
 	if c.began.Sampled() {
 		c.observe()
 	}
-	// A lookup's answer has many small parts. Once it has waited for its frame, each would be a cache miss.
-	if answer, is := c.response.GetResponse().(*api.Response_Stats); is {
-		answer.Stats = answer.Stats.Packed()
-	}
 	if c.response.GetOutcome() == nil {
 		c.size = proto.Size(&c.response)
 		c.chargeAnswer()
