@@ -29,6 +29,8 @@ The load through mounts [has grown](ghosts.md) since b2cf8374, so there the old 
 | | 5a89e718 | ghosts | 8,000 | | behind: none answered | | | | | 5 |
 | 4 | 7662b652 | | 12,000 | 116, 93, 85 | **305**, 180, 148 | 148, 53, 36 | 1.72, 1.59, 1.70 | 416, 473, 501 | 850, 877, 871 | 201, 59, 64 |
 
+*Answered* [leaves out the warm-up's backlog](bugs/the-benchmark-did-not-count-its-backlog.md), so it understates what was carried wherever workers were behind.
+
 The new code makes a fifth fewer reads than 5a89e718, for about the same CPU time and latency. Ghosts fall behind at 8,000 in both, and much further in the old.
 
 **Wrong guesses.** We took 16,000 for safe, since it had held three times of three with the lighter load. One busy spell of the host was enough to lose it.

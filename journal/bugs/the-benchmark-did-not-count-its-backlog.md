@@ -7,6 +7,6 @@ With 20 s of each, a steady 8,000 a second of 15,000 are 320,000 answers, of whi
 The servers' counters do cover the measured time, so every cost "an operation" was too high by the same factor: one run showed 16.6 reads and 7.5 writes an operation, where there were 3.1 and 1.4.
 
 **Fix.** The report also has `carried_per_s`, the answers that came during the measured time, and costs are divided by those. `ops_per_s`, the latencies and "holds" are as they were.
-[The journal](../overload-that-feeds-itself.md) has what is left of the collapse.
+[The journal](../overload-that-feeds-itself.md) has the runs.
 
 **Test.** `TestWhatIsLeftOfTheWarmUpIsCarried` in `internal/lab/load`.
