@@ -76,6 +76,36 @@ var stories = map[string]func(*world){
 			w.Errorf("it gave %v, in %d requests", answer, m.stats.Load()-before)
 		}
 	},
+	"a place covers what was read before its grant, unless a directory on its way has changed since": func(w *world) {
+		m := w.holder("/x")
+		for change, covered := range map[string]bool{
+			"put /a/b/c/file; mv /a/b/c/file /a/b/c/moved; mkdir /y; rm /y": true,
+			"mv /a /old; mkdir /a/b/c -p":                                   false,
+		} {
+			w.committer().Do("mv /a /z; mv /z /a") // The mount holds nothing there.
+			_, _ = m.walk("/a/b/c")
+			w.committer().Do("%s", change)
+			m.WorksIn("/a/b/c")
+			committest.Pass(promptly)
+			if answer, _ := m.Lookup(w.Context(), w.root, "a"); answer.Leased != covered {
+				w.Errorf("after %s the mount found %v", change, answer)
+			}
+		}
+	},
+	"after a recall above it, the way to a mount's last write costs few requests": func(w *world) {
+		way := strings.Repeat("/d", 10)
+		w.committer().Do("mkdir /a%s -p", way)
+		m := w.holder("/a" + way)
+		m.WorksIn("/a" + way)
+		for _, c := range []struct{ change, top string }{{"rm /a", "/a"}, {"mv /a /z", "/z"}} { // The first is refused.
+			committest.Pass(time.Second)
+			w.send(committest.Write("%s", c.change))
+			before := m.stats.Load()
+			if answer, _ := m.walk(c.top + way); !answer.Leased || m.stats.Load() > before+4 {
+				w.Errorf("after %s it gave %v, in %d requests", c.change, answer, m.stats.Load()-before)
+			}
+		}
+	},
 	"a directory that rides along is named by the parent that it has then": func(w *world) {
 		m := w.holder("/x")
 		old, _ := m.walk("/a")
@@ -315,6 +345,27 @@ var stories = map[string]func(*world){
 			w.Errorf("it found %v", answer)
 		}
 	},
+	"a late mount is asked and keeps its lease while commits stall, but not beyond the term that its row notes": func(w *world) {
+		m := w.holder("/a")
+		m.cut.Store(true)
+		w.failOver()
+		committest.Pass(600 * time.Millisecond)
+		stop := w.committer().StopAt(commit.BeforeSwing)
+		m.cut.Store(false)
+		start := time.Now()
+		question := &commit.ClientQuestion{Client: m.client, Question: &api.Question{All: true}}
+		w.committer().SendRequest(&commit.Request{Questions: []*commit.ClientQuestion{question}}).Outcome()
+		if took := time.Since(start); took > promptly {
+			w.Errorf("a question took %v", took)
+		}
+		committest.Pass(leases.Term)
+		during, _ := m.walk("/a")
+		stop.Release()
+		committest.Pass(promptly)
+		if after, _ := m.walk("/a"); during.Leased || !after.Leased {
+			w.Errorf("it found %v, and then %v", during, after)
+		}
+	},
 	"a mount that comes late to one committer has its whole term under the next": func(w *world) {
 		m := w.holder("/a")
 		m.cut.Store(true)
@@ -420,6 +471,16 @@ var stories = map[string]func(*world){
 		w.failOver()
 		w.expectWait(0, promptly, op("put /x/second"), op("mkdir /x/y/z -p"))
 		w.expectWait(3*time.Second, longest, op("mkdir /a/none/deeper -p"))
+	},
+	"those are the directories that were quiet for that mount, and not for others": func(w *world) {
+		dead := w.reader("/a/none")
+		w.committer().Do("put /x/first")
+		w.reader("/x/none")
+		dead.cut.Store(true)
+		w.failOver()
+		committest.Pass(promptly)
+		w.expectWait(0, promptly, op("put /x/second"))
+		w.expectWait(3*time.Second, longest, op("put /a/none"))
 	},
 	"that holds for writes that are applied side by side": func(w *world) {
 		m := w.reader("/a/none")

@@ -6,7 +6,7 @@
 // is a model of these rules.
 //
 // Invariants:
-//   - A place covers only reads that hold every batch which was begun before it was granted.
+//   - A place covers only reads that hold every write which could break it, of the batches begun before its grant.
 //   - No place is granted where a write is waiting, so no write starves.
 //   - A lease has a row in the catalog before its holder hears of it. Places are only in this table, which lasts one
 //     epoch. So the next epoch takes each listed mount to hold every directory, and recalls "/" from it.
@@ -22,6 +22,7 @@ package leases
 
 import (
 	"context"
+	"hash/maphash"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -69,14 +70,15 @@ type Table struct {
 	start time.Time
 	count atomic.Int64 // This is the number of holders, so that a write takes no lock while there are none.
 
-	applying sync.Mutex // It is held while a batch is filled, and is taken before mu.
-	applied  uint64     // This is the newest version, published or not.
-	past     past
+	applying  sync.Mutex // It is held while a batch is filled, and is taken before mu.
+	applied   uint64     // This is the newest version, published or not.
+	past      past
+	displaced displaced
 	// lastEpochStart is the first version of the last epoch that committed before this one, or 0 if that is not known.
 	lastEpochStart uint64
 
 	// These let most writes pass without the mutex. They change under it.
-	unknownQuiet   atomic.Uint64              // This is the highest quiet of the holders of earlier epochs, while any is unknown.
+	unknownQuiet   atomic.Uint64              // This is the highest quiet of the holders in unknownSubtrees, or more.
 	subtreeLengths [maxPlace + 2]atomic.Int32 // It counts the keys of subtrees by their length.
 	// A key is added to subtrees, or removed, under this too. Writes take only this, since polls keep mu busy.
 	subtreeKeys sync.RWMutex
@@ -94,8 +96,8 @@ type Table struct {
 	recalls  map[string]*Recall
 	subtrees map[string]map[*holder]bool // These are by key.
 	restless map[string]restless         // These keys are not granted as subtrees.
-	// These are those of unknown whose holders may have subtrees.
-	unknownSubtrees map[*order]bool
+	// These are those of unknown whose holders may have subtrees, each with its quiet.
+	unknownSubtrees map[*order]uint64
 	due             worklist[*poll]
 	unlisted        worklist[*holder] // Their rows are to be added or removed.
 
@@ -106,7 +108,7 @@ type Table struct {
 	silence   silence
 }
 
-// state is where a lease is in its life. It moves forward, but for a holder that comes back: see absence.go.
+// state is where a lease is in its life. It only moves forward.
 type state int
 
 const (
@@ -123,8 +125,10 @@ type holder struct {
 	state  state
 	listed bool // It has been live.
 	absence
-	until  time.Time // By its own clock, the mount uses the lease no longer than this.
-	expiry *time.Timer
+	// Writes tell the table nothing while it has no holder. All that are after this version have.
+	heededFrom uint64
+	until      time.Time // By its own clock, the mount uses the lease no longer than this.
+	expiry     *time.Timer
 
 	// Notices are numbered from a random start, so that the serials of another epoch or lease acknowledge nothing.
 	first, serial uint64
@@ -150,8 +154,8 @@ type order struct {
 // New returns the table of an epoch that has just taken over at a version. Call Inherit next, and then Run.
 func New(cfg Config, version uint64) *Table {
 	t := &Table{
-		subtrees: map[string]map[*holder]bool{}, restless: map[string]restless{}, unknownSubtrees: map[*order]bool{},
-		cfg: cfg, start: time.Now(), applied: version,
+		subtrees: map[string]map[*holder]bool{}, restless: map[string]restless{}, unknownSubtrees: map[*order]uint64{},
+		cfg: cfg, start: time.Now(), applied: version, displaced: displaced{seed: maphash.MakeSeed()},
 		holders: map[uint64]*holder{}, byClient: map[string]*holder{}, byToken: map[string]int{},
 		grants: btree.NewG(32, grant.less), unknown: map[*order]bool{}, recalls: map[string]*Recall{},
 		due: newWorklist[*poll](), unlisted: newWorklist[*holder](),
