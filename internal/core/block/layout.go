@@ -86,9 +86,11 @@ func (l Layout) Copies(id PackID) []string {
 // ParsePack returns the pack of which key is one of the Copies.
 func (l Layout) ParsePack(key string) (id PackID, ok bool) {
 	if rest, isCommit := strings.CutPrefix(key, l.LogPrefix()); isCommit {
-		id.Kind = Commit
-		_, err := fmt.Sscanf(rest, "%8x-%16x/%16x", &id.Part, &id.Nonce, &id.Number)
-		ok = err == nil
+		if len(rest) < 8+1+16+1+16 {
+			return PackID{}, false
+		}
+		id = PackID{Kind: Commit, Part: uint32(hexOrZero(rest[:8])), Nonce: hexOrZero(rest[9:25]), Number: hexOrZero(rest[26:42])}
+		ok = true
 	} else {
 		id, ok = ParsePackID(strings.TrimSuffix(path.Base(key), spareSuffix))
 	}

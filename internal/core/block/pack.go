@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"slices"
+	"strconv"
 
 	"github.com/klauspost/compress/s2"
 
@@ -48,8 +49,17 @@ func (p PackID) String() string {
 
 // ParsePackID is the inverse of String.
 func ParsePackID(s string) (p PackID, ok bool) {
-	_, err := fmt.Sscanf(s, "%16x-%16x-%c%8x", &p.Number, &p.Nonce, &p.Kind, &p.Part)
-	return p, err == nil && p.String() == s
+	if len(s) != 16+1+16+1+1+8 {
+		return PackID{}, false
+	}
+	p = PackID{Number: hexOrZero(s[:16]), Nonce: hexOrZero(s[17:33]), Kind: Kind(s[34]), Part: uint32(hexOrZero(s[35:]))}
+	return p, p.String() == s
+}
+
+// hexOrZero is for a parser that checks its result by formatting it again.
+func hexOrZero(digits string) uint64 {
+	n, _ := strconv.ParseUint(digits, 16, 64)
+	return n
 }
 
 // Append encodes p.
