@@ -12,6 +12,9 @@ An independent tester ran each attack on real processes, and most of them on 280
 
 All four are mended. For the last, a least number of zeros was rejected, since a first rank's part may have one byte.
 
+One is open. After an upgrade, `gc --audit` of a quiet tree with 30,000 rows of restores still failed when the history had passed 16 times.
+A checkpoint rewrites only 16 leaves of an unchanged catalog. A mend must let the collector ask the committer for a whole pass. See `gc.TestTheAuditOfAQuietTreePassesAfterAnUpgrade`.
+
 ## What held
 
 - **Libraries in a transaction,** with pools that are older than it: 15 ways to write with dask, zarr, pyarrow, pandas and asyncio do as at 2802e2b1.
@@ -19,9 +22,8 @@ All four are mended. For the last, a least number of zeros was rejected, since a
 - **Mixed releases.** A server of 2802e2b1 followed a new committer through a write of 5,000 files and 10,001 directories, a rank's part, links, restores and a collection. Its 15,000 entries differed only in `posix.link`. Old servers then took over, and passed `fsck --data`.
 - **Links,** made by either release, can be written once their source is gone, and not before.
 - **`cp -p` in a user's task.** Seven ways to edit or move a copy kept it private, and four harmless scripts kept their modes.
-- **`gc --audit` after an upgrade** passed after 10 minutes, with a history of 20 s. The reply cache keeps the older packs for that long.
-
-The quotas of restores, and the collection of their rows, were only read.
+- **`gc --audit` after an upgrade** passed after 10 minutes with a small catalog, and a history of 20 s. The reply cache keeps the older packs for that long.
+- **Restores and quotas.** Six restores that fit, or whose quota was cleared or moved, do as before. One that does not fit exits 12.
 
 ## The changed checks
 

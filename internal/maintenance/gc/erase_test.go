@@ -15,6 +15,7 @@ import (
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/engine/commit/committest"
+	"github.com/coppicefs/coppice/internal/lab/known"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
@@ -347,6 +348,35 @@ func eraseFromTheCatalog(t *testing.T, before func(*world)) {
 		w.age()
 		if n := w.holders(secret); n != 0 {
 			t.Errorf("the audit names nothing, and %d objects have the bytes", n)
+		}
+	})
+}
+
+// Checkpoints rewrite the catalog only as fast as it changes, and an audit does not hurry them.
+func TestTheAuditOfAQuietTreePassesAfterAnUpgrade(t *testing.T) {
+	known.Bug(t)
+	inWorld(t, func(w *world) {
+		w.do(w.put("/key"))
+		w.destroy("/key")
+		for batch := range 30 {
+			var rows []catalog.Change
+			for i := range 1000 {
+				key := catalog.RestoreKey(1<<40, fmt.Sprint(batch, "/", i))
+				rows = append(rows, catalog.Restores.Set(key, &catalog.Restore{Version: 1 << 40, Path: key}))
+			}
+			w.amend(rows...)
+		}
+		w.age()
+		w.collect(Request{})
+		row, err := catalog.Schedules.Get(w.log.Catalog(w.ctx, w.latest()), "")
+		w.must(err)
+		row.Value.BytesUntil = 0
+		w.amend(catalog.Schedules.Set("", row.Value))
+		for round := 0; w.audit() != ""; round++ {
+			if round == 10 {
+				w.t.Fatalf("the audit still names %s", w.audit())
+			}
+			w.age()
 		}
 	})
 }
