@@ -74,13 +74,14 @@ func (w *world) changeAfterColdWalks() {
 		},
 		func(top string) { w.do(elsewhere, call{Op: "chmod", Path: top + "/in", Flags: 0o700}) },
 	}
+	prefix := fmt.Sprint("/cold", len(w.story), "-")
 	for i := range rounds {
-		w.do(elsewhere, call{Op: "mkdir", Path: fmt.Sprint("/cold", i)})
-		w.do(elsewhere, call{Op: "mkdir", Path: fmt.Sprint("/cold", i, "/in")})
+		w.do(elsewhere, call{Op: "mkdir", Path: fmt.Sprint(prefix, i)})
+		w.do(elsewhere, call{Op: "mkdir", Path: fmt.Sprint(prefix, i, "/in")})
 	}
 	w.awaitVouching()
 	for i, round := range rounds {
-		top := fmt.Sprint("/cold", i)
+		top := fmt.Sprint(prefix, i)
 		w.do(here, call{Op: "reach", Path: top})
 		round(top)
 		w.do(here, call{Op: "stat", Path: top + "/in"})

@@ -31,10 +31,10 @@ var traps = map[planted.Bug]func(*world){
 	planted.KeepOverGaps: severalTimes((*world).undoWhatIsHeld),
 	planted.KeepRefused:  severalTimes((*world).changeDuringFailovers),
 
-	planted.SkipAnnouncing: (*world).changeAfterColdWalks,
-	planted.SkipTerm:       (*world).changeAfterColdWalks,
-	planted.VouchAnnounced: (*world).changeAfterColdWalks,
-	planted.VouchForEver:   (*world).changeAfterColdWalks,
+	planted.SkipAnnouncing: severalTimes((*world).changeAfterColdWalks),
+	planted.SkipTerm:       severalTimes((*world).changeAfterColdWalks),
+	planted.VouchAnnounced: severalTimes((*world).changeAfterColdWalks),
+	planted.VouchForEver:   severalTimes((*world).changeAfterColdWalks),
 }
 
 func optionsFor(bug planted.Bug) []servertest.Option {
