@@ -94,6 +94,9 @@ const RulesKey = "rules"
 // CollectorKey is the setting for the nonce of the last write lease that a collection took.
 const CollectorKey = "collector"
 
+// RenewBeforeKey is the setting for a version. Checkpoints hurry to move the catalog out of the packs from before it.
+const RenewBeforeKey = "renew-before"
+
 // Ascending is a key that sorts as its number does.
 func Ascending(number uint64) string {
 	return codec.Freeze(codec.AppendHex(make([]byte, 0, 16), number))

@@ -29,7 +29,7 @@ func (a *agingCatalog) coldLog() Log {
 
 // step sets these rows, or deletes those whose value is 0, writes a checkpoint, and frees the packs that it does not need.
 // It returns the bytes that the checkpoint wrote and the requests with which it read.
-func (a *agingCatalog) step(changes map[uint64]uint64) (written, reads uint64) {
+func (a *agingCatalog) step(changes map[uint64]uint64, others ...catalog.Change) (written, reads uint64) {
 	ctx := a.t.Context()
 	d := NewDraft(a.coldLog().BlockStore.Source(ctx), a.last.state())
 	d.state.Number++
@@ -40,6 +40,9 @@ func (a *agingCatalog) step(changes map[uint64]uint64) (written, reads uint64) {
 		if err := d.apply(change); err != nil {
 			a.t.Fatal(err)
 		}
+	}
+	if err := d.apply(others...); err != nil {
+		a.t.Fatal(err)
 	}
 	l := a.coldLog()
 	p := l.NewPacker(ctx, block.WriteLease{Number: d.state.Number})
@@ -76,6 +79,27 @@ func (a *agingCatalog) check() {
 	if found != 0 {
 		a.t.Errorf("the catalog has %d rows too many", found)
 	}
+}
+
+func TestAPassThatIsAskedForBeginsAfreshAndIsMadeOnce(t *testing.T) {
+	a := &agingCatalog{t: t, store: objstore.NewMemory(), last: genesis(), rows: map[uint64]uint64{}}
+	random, all := rand.New(rand.NewPCG(1, 2)), map[uint64]uint64{}
+	for n := range uint64(30_000) {
+		all[n] = random.Uint64() | 1
+	}
+	whole, _ := a.step(all)
+	a.step(nil) // An ordinary pass is now under way.
+
+	before := a.last.Number + 1
+	a.step(nil, catalog.Settings.Set(catalog.RenewBeforeKey, &catalog.Setting{Value: before}))
+	if a.last.CatalogSince < before {
+		t.Errorf("the catalog needs the packs from %d on, and was asked to leave those before %d", a.last.CatalogSince, before)
+	}
+	if written, _ := a.step(nil); written > whole/4 {
+		t.Errorf("the next checkpoint wrote %d bytes of %d", written, whole)
+	}
+	a.step(nil, catalog.Settings.Delete(catalog.RenewBeforeKey))
+	a.check()
 }
 
 // A checkpoint once wrote the whole catalog now and then, and a large one outlasted its timeout every time.

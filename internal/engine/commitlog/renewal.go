@@ -5,6 +5,8 @@ package commitlog
 //
 // A checkpoint renews about as much as it had to write anyway. So its work follows the changes and not the catalog's size, and the
 // packs that the newest checkpoint keeps come to a few times that size.
+//
+// A quiet catalog would so take very long. An audit that waits for old packs to go therefore asks for one pass in larger steps.
 
 import (
 	"context"
@@ -19,6 +21,8 @@ import (
 var minRenewal = 16
 
 const (
+	// hurriedRenewal is how many more leaves a checkpoint renews while an audit waits for the pass.
+	hurriedRenewal = 4096
 	// leafBytes is about what a leaf of the catalog takes in a pack.
 	leafBytes = 2 << 10
 	// renewalTimeout is how long a checkpoint waits, in all, for blocks to renew. The next goes on from there.
@@ -47,8 +51,17 @@ func (p *Packer) checkpointCatalog(ctx context.Context, s *State, replies *Reply
 	ctx, cancel := context.WithTimeout(ctx, renewalTimeout)
 	defer cancel()
 	tree := s.Catalog
-	editor := btree.NewEditor(catalog.Open(p.blockStore.Scan(ctx, renewalTimeout), tree).Reader)
-	done := editor.Renew(&tree, &cp.Renewal.Pass, max(minRenewal, tree.DirtyNodes()+replyBytes/leafBytes))
+	current := catalog.Open(p.blockStore.Scan(ctx, renewalTimeout), tree)
+	budget := max(minRenewal, tree.DirtyNodes()+replyBytes/leafBytes)
+	asked, _ := catalog.Settings.Get(current, catalog.RenewBeforeKey) // If the row is late, this step is an ordinary one.
+	if before := asked.Value.GetValue(); cp.Renewal.Since < before && before <= cp.Number {
+		budget += hurriedRenewal
+		if cp.Renewal.Pass.Start < before { // The end of that pass would not be enough.
+			cp.Renewal.Pass = btree.Renewal{Start: cp.Number}
+		}
+	}
+	editor := btree.NewEditor(current.Reader)
+	done := editor.Renew(&tree, &cp.Renewal.Pass, budget)
 	if done {
 		cp.Renewal = CatalogRenewal{Since: cp.Renewal.Pass.Start}
 	}

@@ -15,7 +15,6 @@ import (
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/engine/commit/committest"
-	"github.com/coppicefs/coppice/internal/lab/known"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
@@ -352,9 +351,8 @@ func eraseFromTheCatalog(t *testing.T, before func(*world)) {
 	})
 }
 
-// Checkpoints rewrite the catalog only as fast as it changes, and an audit does not hurry them.
+// Checkpoints rewrite the catalog only as fast as it changes, unless an audit hurries them.
 func TestTheAuditOfAQuietTreePassesAfterAnUpgrade(t *testing.T) {
-	known.Bug(t)
 	inWorld(t, func(w *world) {
 		w.do(w.put("/key"))
 		w.destroy("/key")

@@ -74,8 +74,8 @@ func (c *collection) reportUnerased(ctx context.Context, k *kept) error {
 	if from := c.table.Row.GetChunksKnownFrom(); from > 0 {
 		c.noteKeptBy("held version %d, whose commits cannot be read: run 'coppice fsck'", from-1)
 	}
-	if k.horizon.CatalogSince < c.bytesUntil {
-		c.noteKeptBy("the catalog's older packs, which may have a few bytes of a restored file: let the history pass again")
+	if err := c.reportOlderCatalog(ctx, k); err != nil {
+		return err
 	}
 	if err := c.reportWriteLeases(k); err != nil {
 		return err
@@ -88,6 +88,23 @@ func (c *collection) reportUnerased(ctx context.Context, k *kept) error {
 		}
 	}
 	return c.reportNamedTrees(ctx, k)
+}
+
+// reportOlderCatalog names the catalog's packs that may have bytes of a file, and asks checkpoints to move the catalog out of them.
+func (c *collection) reportOlderCatalog(ctx context.Context, k *kept) error {
+	const keeper = "the catalog's older packs, which may have a few bytes of a restored file: %s"
+	switch {
+	case k.horizon.CatalogSince >= c.bytesUntil:
+		return nil
+	case c.state.Checkpoint.Renewal.Since >= c.bytesUntil:
+		c.noteKeptBy(keeper, "let the history pass again")
+		return nil
+	case c.cfg.Full():
+		c.noteKeptBy(keeper, "make room, so that they can be rewritten")
+		return nil
+	}
+	c.noteKeptBy(keeper, "each audit has more of them rewritten, so run it again")
+	return c.amend(ctx, changing(catalog.Settings.Set(catalog.RenewBeforeKey, &catalog.Setting{Value: c.bytesUntil})))
 }
 
 // bytesUntilNow returns the version before which the catalog's packs may have bytes of a file. An earlier release does not
