@@ -12,8 +12,7 @@ An independent tester ran each attack on real processes, and most of them on 280
 
 All four are mended. For the last, a least number of zeros was rejected, since a first rank's part may have one byte.
 
-One is open. After an upgrade, `gc --audit` of a quiet tree with 30,000 rows of restores still failed when the history had passed 16 times.
-A checkpoint rewrites only 16 leaves of an unchanged catalog. A mend must let the collector ask the committer for a whole pass. See `gc.TestTheAuditOfAQuietTreePassesAfterAnUpgrade`.
+A fifth is [mended too](bugs/an-audit-of-a-quiet-tree-never-passed.md). After an upgrade, `gc --audit` of a quiet tree with 30,000 rows of restores still failed when the history had passed 16 times.
 
 ## What held
 

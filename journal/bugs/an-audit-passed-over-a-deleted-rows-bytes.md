@@ -8,6 +8,6 @@
 
 **Fix.** A schedule whose `bytes_until` is 0 now means that nobody knows, and the next collection sets that to its own version. An earlier release leaves 0, and a collection stores 0 before it deletes such a row.
 
-**Cost.** After an upgrade, the audit of a tree that has ever discarded anything fails until the catalog has been rewritten, and the history has passed.
+**Cost.** After an upgrade, the audit of a tree that has ever discarded anything fails until the catalog has been rewritten, and the history has passed. At first nothing hurried that, so [the audit of a quiet tree kept failing](an-audit-of-a-quiet-tree-never-passed.md).
 
 **Test.** `gc.TestAnAuditNamesTheCatalogIfAnEarlierReleasePutBytesThere`.
