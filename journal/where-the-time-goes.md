@@ -6,6 +6,9 @@ One machine cannot run 4,000 real mounts, and ghosts that share 32 cores with th
 On separate machines, with `--allow-other` and failing mounts: how far is an operation from the least time that the hardware allows, what does it wait for, and why are the slowest ones slow?
 The same is asked again after this release's last changes, with the old and the new build in turn on the same machines. Only then is the rate raised until it fails, and the committer's power cut.
 
+The third time, the question is whether leases that outlast a failover, and a shorter commit, bring both p99s within 250 ms for ten minutes with those faults, and if not, which operations are late and what they wait for.
+A machine of 32 cores cannot say, since 12,000 a second through 16 mounts fill it.
+
 ## Method
 
 18 servers (3 members and 15 followers) and 25 load machines of 8 virtual cores each, and 3 machines of 4 for the `hostile` store, with TLS. The least round trip was 2 ms, through tunnels that use the machines' own cores.
