@@ -172,7 +172,9 @@ func (f *serveFlags) size(flags *pflag.FlagSet, cfg *server.NodeConfig) {
 	if sizes.Cores < m.Cores && os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(sizes.Cores)
 	}
-	memlimit.Govern(sizes.Budget, reserved)
+	// A member may have to take over from the committer. Members that share a machine would each take that one's memory.
+	mayTakeOver := !cfg.Follow && len(cfg.Peers) > 1 && m.Servers == 1
+	memlimit.Govern(memlimit.Options{Budget: sizes.Budget, Reserved: reserved, ReadyForSurge: mayTakeOver})
 	cfg.Logger.Info("sized", "memory_mib", sizes.Budget>>20, "cache_mib", sizes.Cache>>20, "cores", runtime.GOMAXPROCS(0))
 }
 

@@ -22,30 +22,40 @@ const (
 	rateTicks = 30
 	// readyAhead is how long before the heap needs a page it is taken from the kernel.
 	readyAhead = 2 * time.Second
+	// surgeFactor is how many times as fast a process that is ready for a surge may suddenly allocate.
+	surgeFactor = 4
 	// leastPercent is the GOGC of a process that allocates little.
 	leastPercent = 150
 	// smallHeap is the size below which the runtime's own collections are too short to matter.
 	smallHeap = 256 << 20
 )
 
-// Govern keeps the process within budget bytes, for as long as what is live leaves room to work in.
-// It takes reserved of them now, and keeps those.
-func Govern(budget, reserved int64) {
+// Options says how much memory a process takes, and when.
+type Options struct {
+	Budget   int64 // It keeps within so many bytes, for as long as what is live leaves room to work in.
+	Reserved int64 // It takes so many of them at once, and keeps those.
+	// ReadyForSurge has a busy process take, little by little, the pages that it would need for several times its work.
+	// To take gigabytes only once that work has come can stall all of a virtual machine for seconds.
+	ReadyForSurge bool
+}
+
+// Govern runs the heap from now on.
+func Govern(o Options) {
 	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
 		return
 	}
 	debug.SetGCPercent(-1) // No piece of the region may be freed before the last has been made.
-	region := newRegion(budget - budget/16)
+	region := newRegion(o.Budget - o.Budget/16)
 	debug.FreeOSMemory()
-	region.populate(reserved - reserved/16)
-	g := governor{budget: budget, reserved: reserved}
+	region.populate(o.Reserved - o.Reserved/16)
+	g := governor{Options: o}
 	go g.run(region)
 }
 
 // governor decides when to collect.
 type governor struct {
-	budget, reserved int64
-	perTick          int64 // So many bytes have lately been allocated in a tick.
+	Options
+	perTick int64 // So many bytes have lately been allocated in a tick.
 }
 
 // heapPlan is what a governor wants, for some size of the live heap.
@@ -58,8 +68,8 @@ type heapPlan struct {
 func (g *governor) plan(live int64) heapPlan {
 	// A fixed limit would have the runtime collect without pause just when a server
 	// is behind, and so holds the most and can least spare the time.
-	limit := max(g.budget, live*3/2)
-	room := max(live, g.perTick*int64(collectEvery/tick), (g.reserved-live)*2/3)
+	limit := max(g.Budget, live*3/2)
+	room := max(live, g.perTick*int64(collectEvery/tick), (g.Reserved-live)*2/3)
 	if live > smallHeap {
 		room = max(room, live*leastPercent/100)
 	}
@@ -69,6 +79,14 @@ func (g *governor) plan(live int64) heapPlan {
 		percent:   max(leastPercent, int(150*room/max(live, 4<<20))),
 		limit:     limit,
 	}
+}
+
+// surgeSize is the size that the heap would reach in a surge, or 0 if it need not be ready for one.
+func (g *governor) surgeSize(live int64) int64 {
+	if !g.ReadyForSurge || live <= smallHeap {
+		return 0
+	}
+	return min(live+surgeFactor*g.perTick*int64(collectEvery/tick), g.Budget)
 }
 
 func (g *governor) run(region *region) {
@@ -100,6 +118,7 @@ func (g *governor) run(region *region) {
 		if used > smallHeap {
 			region.populate(min(used+ahead, want.collectAt+ahead/4))
 		}
+		region.approach(g.surgeSize(live))
 		if used > want.collectAt {
 			runtime.GC()
 		}

@@ -53,3 +53,8 @@ func (r *region) populate(bytes int64) {
 		calls.Wait()
 	}
 }
+
+// approach populates one more piece of the first bytes of the region.
+func (r *region) approach(bytes int64) {
+	r.populate(min(bytes, int64(r.populated+1)*pieceSize))
+}

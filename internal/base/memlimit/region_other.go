@@ -8,3 +8,5 @@ type region struct{}
 func newRegion(int64) *region { return nil }
 
 func (*region) populate(int64) {}
+
+func (*region) approach(int64) {}

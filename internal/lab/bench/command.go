@@ -204,7 +204,7 @@ func (f *flags) run(cmd *cobra.Command, name string) (err error) {
 	}
 	if machine, _ := memlimit.Available(); f.Rate >= reserveRate && machine >= reserveMachine {
 		heap := min(int64(f.Rate)*loadHeap, machine/5)
-		memlimit.Govern(heap, heap)
+		memlimit.Govern(memlimit.Options{Budget: heap, Reserved: heap})
 		shareCores()
 	} else if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
