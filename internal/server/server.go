@@ -254,7 +254,7 @@ func (s *Server) Run(ctx context.Context) error {
 	wg.Go(func() { t.replica.Run(ctx) })
 	wg.Go(func() { s.checkStore(ctx, t, objstore.Retry(urgent)) })
 	wg.Go(func() { s.writeUntilStopped(ctx, t, bulk) })
-	wg.Go(func() { t.peers.Run(ctx, t.log.BlockStore.Receive) })
+	wg.Go(func() { t.peers.Run(ctx, t.log.BlockStore) })
 	wg.Go(func() { t.log.BlockStore.FillDisk(ctx) })
 	if s.cfg.SpillDir != "" {
 		wg.Go(func() { spill.Run(ctx, s.cfg.SpillDir, t.log.BlockStore, s.visibility.hides.Load) })
@@ -358,6 +358,9 @@ func (s *Server) assemble(ctx context.Context, root commitlog.Root, urgent, bulk
 		t.replica.LimitVersions(cfg.Commit.MaxTailBytes)
 	}
 	t.replica.IndexRequestGap, t.replica.LeastIndexGap = s.serverList.Gap, s.pacer.gatherFor
+	if !slices.Contains(cfg.Peers, cfg.Address) { // Members are fed by the leader, and others by a server that may die unnoticed.
+		t.replica.FeedTimeout = peer.FeedGap
+	}
 	t.committer = commit.New(commit.Config{
 		Options: cfg.Commit, Log: t.log, Register: t.rollback.ForWrites(), Replica: t.replica, Resign: s.resign, Logger: cfg.Logger,
 		Store: cfg.Location, AllowPublish: t.marker.AllowPublish, Founding: s.cfg.foundingRetention().Rows(),

@@ -35,6 +35,8 @@ type Replica struct {
 	IndexRequestGap func() time.Duration
 	// LeastIndexGap does so however few readers there are, and may be replaced too.
 	LeastIndexGap func() time.Duration
+	// FeedTimeout is how long a reload waits for the next pack of a checkpoint. It may be replaced before Run.
+	FeedTimeout time.Duration
 	// Now tells the time by which commits are dated. It may be replaced before Run.
 	Now func() time.Time
 
@@ -64,6 +66,7 @@ func New(log commitlog.Log, reg register.Register, logger *slog.Logger) *Replica
 	return &Replica{
 		IndexRequestGap: func() time.Duration { return indexRequestGap },
 		LeastIndexGap:   func() time.Duration { return 0 },
+		FeedTimeout:     feedTimeout,
 		Now:             time.Now,
 		log:             log, loader: commitlog.Loader{Log: log}, register: reg, logger: logger,
 		wake: make(chan struct{}, 1), changed: make(chan struct{}),
@@ -303,15 +306,23 @@ func (r *Replica) reload(ctx context.Context, from *commitlog.State) *commitlog.
 // them would ask the committer for one block after another, and so would every server's.
 // It goes on waiting for as long as they keep coming: a slow feed is no time to add to the traffic.
 func (r *Replica) awaitCheckpoint(ctx context.Context) {
-	for _, p := range r.Current().Checkpoint.Packs {
-		bounded, cancel := context.WithTimeout(ctx, feedTimeout)
+	if r.awaitPacks(ctx, r.Current().Checkpoint) {
+		r.awaitPacks(ctx, r.Current().Checkpoint) // A newer one may have come meanwhile.
+	}
+}
+
+// awaitPacks reports whether all of a checkpoint's packs have come.
+func (r *Replica) awaitPacks(ctx context.Context, c *commitlog.Checkpoint) bool {
+	for _, p := range c.Packs {
+		bounded, cancel := context.WithTimeout(ctx, r.FeedTimeout)
 		r.log.BlockStore.Await(bounded, p.ID)
 		late := bounded.Err() != nil
 		if cancel(); late {
-			return
+			return false
 		}
 		retry.Progressed(ctx)
 	}
+	return true
 }
 
 // adopt reports false if the last few commits need a block that is not here. Readers must not wait for it.

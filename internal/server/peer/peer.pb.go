@@ -693,8 +693,11 @@ func (x *Answer) GetOutcome() []byte {
 
 // FeedRequest chooses commits, or all other packs. Readers wait for a commit, so it must not queue behind a checkpoint.
 type FeedRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Commits       bool                   `protobuf:"varint,1,opt,name=commits" json:"commits,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Commits bool                   `protobuf:"varint,1,opt,name=commits" json:"commits,omitempty"`
+	// The feed begins with the other packs of the last few seconds, which the caller may have missed between two feeders.
+	CatchUp       bool     `protobuf:"varint,2,opt,name=catch_up,json=catchUp" json:"catch_up,omitempty"`
+	Have          [][]byte `protobuf:"bytes,3,rep,name=have" json:"have,omitempty"` // These block.PackIDs are left out.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -734,6 +737,20 @@ func (x *FeedRequest) GetCommits() bool {
 		return x.Commits
 	}
 	return false
+}
+
+func (x *FeedRequest) GetCatchUp() bool {
+	if x != nil {
+		return x.CatchUp
+	}
+	return false
+}
+
+func (x *FeedRequest) GetHave() [][]byte {
+	if x != nil {
+		return x.Have
+	}
+	return nil
 }
 
 type Pack struct {
@@ -895,9 +912,11 @@ const file_internal_server_peer_peer_proto_rawDesc = "" +
 	" \x01(\fR\x04head\"2\n" +
 	"\x06Answer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
-	"\aoutcome\x18\x03 \x01(\fR\aoutcome\"'\n" +
+	"\aoutcome\x18\x03 \x01(\fR\aoutcome\"V\n" +
 	"\vFeedRequest\x12\x18\n" +
-	"\acommits\x18\x01 \x01(\bR\acommits\"K\n" +
+	"\acommits\x18\x01 \x01(\bR\acommits\x12\x19\n" +
+	"\bcatch_up\x18\x02 \x01(\bR\acatchUp\x12\x12\n" +
+	"\x04have\x18\x03 \x03(\fR\x04have\"K\n" +
 	"\x04Pack\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x1f\n" +

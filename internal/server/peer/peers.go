@@ -59,16 +59,21 @@ func (p *Peers) named(ctx context.Context) context.Context {
 	return metadata.AppendToOutgoingContext(ctx, treeHeader, string(p.cfg.Tree))
 }
 
-// Run keeps one stream open for writes, and two for packs, which it hands to keep.
-func (p *Peers) Run(ctx context.Context, keep func(blockstore.Fresh)) {
+// Run keeps one stream open for writes, and two for packs, which it hands to the store.
+func (p *Peers) Run(ctx context.Context, store *blockstore.Store) {
 	var wg sync.WaitGroup
 	wg.Go(func() { p.keepAttending(ctx) })
 	wg.Go(func() { p.follow(ctx, p.leader, p.runForwarder) })
-	for _, req := range []*FeedRequest{{Commits: true}, {}} {
-		wg.Go(func() {
-			p.follow(ctx, p.feeder, func(ctx context.Context, from PeerClient) error { return receive(ctx, from, req, keep) })
+	wg.Go(func() {
+		p.follow(ctx, p.feeder, func(ctx context.Context, from PeerClient) error {
+			return receive(ctx, from, &FeedRequest{Commits: true}, store.Receive)
 		})
-	}
+	})
+	wg.Go(func() {
+		p.follow(ctx, p.feeder, func(ctx context.Context, from PeerClient) error {
+			return receive(ctx, from, catchUpRequest(store), store.Receive)
+		})
+	})
 	wg.Wait()
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -128,6 +133,16 @@ func (p *Peers) follow(ctx context.Context, choose func() string, stream func(co
 		}
 		<-tenure.Done()
 	}
+}
+
+// catchUpRequest asks for the packs of checkpoints, and also for those that were missed since the last feed ended.
+// Without one of those, every server beneath this one would ask the committer for thousands of blocks, one by one.
+func catchUpRequest(store *blockstore.Store) *FeedRequest {
+	req := &FeedRequest{CatchUp: true}
+	for _, f := range store.Lately() {
+		req.Have = append(req.Have, f.ID.Append(nil))
+	}
+	return req
 }
 
 func receive(ctx context.Context, from PeerClient, req *FeedRequest, keep func(blockstore.Fresh)) error {

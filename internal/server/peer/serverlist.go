@@ -13,7 +13,9 @@ const (
 	// Every server reports to the leader this often, and is dropped if it misses a few turns.
 	attendEvery = time.Second
 	absentAfter = 4 * attendEvery
-	maxServers  = 1024
+	// FeedGap is the longest that a server should go unfed: its feeder dies, is taken off the list, and it hears of that.
+	FeedGap    = absentAfter + 4*attendEvery
+	maxServers = 1024
 	// See ServerList.Gap.
 	minGap, gapPerServer, maxGap = time.Millisecond, 100 * time.Microsecond, 10 * time.Millisecond
 	// feedFanout is how many servers outside the register each server feeds. A checkpoint comes

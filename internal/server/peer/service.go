@@ -3,6 +3,7 @@ package peer
 import (
 	"context"
 	"slices"
+	"time"
 
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/proto"
@@ -152,8 +153,16 @@ func (s Service) Feed(req *FeedRequest, stream Peer_FeedServer) error {
 	if err != nil {
 		return err
 	}
-	return d.Feed(stream.Context(), func(f blockstore.Fresh) error {
-		if (f.ID.Kind == block.Commit) != req.GetCommits() {
+	var ago time.Duration
+	if req.GetCatchUp() {
+		ago = FeedGap
+	}
+	have := map[block.PackID]bool{}
+	for _, id := range req.GetHave() {
+		have[block.DecodePackID(codec.NewReader(string(id)))] = true
+	}
+	return d.FeedFrom(stream.Context(), ago, func(f blockstore.Fresh) error {
+		if (f.ID.Kind == block.Commit) != req.GetCommits() || have[f.ID] {
 			return nil
 		}
 		return stream.Send(&Pack{Id: f.ID.Append(nil), Data: f.Pack, BaseBlocks: f.BaseBlocks})

@@ -108,12 +108,41 @@ func (r *recent) Await(ctx context.Context, id block.PackID) {
 	}
 }
 
+// Lately returns the packs, other than commits, that are so new that the store may hide them.
+func (r *recent) Lately() []Fresh {
+	packs, _ := r.newerThan(freshFor)
+	return packs
+}
+
+// newerThan returns the packs of less than some age, other than commits, and the place in the order of the next to come.
+func (r *recent) newerThan(age time.Duration) (packs []Fresh, next int) {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	for _, id := range r.order {
+		if k := r.packs[id]; id.Kind != block.Commit && time.Since(k.since) < age {
+			packs = append(packs, Fresh{ID: id, Pack: k.pack})
+		}
+	}
+	return packs, r.dropped + len(r.order)
+}
+
 // Feed calls send with each pack that is kept from now on, until send fails or ctx ends.
 func (r *recent) Feed(ctx context.Context, send func(Fresh) error) error {
-	for next := -1; ; {
+	return r.FeedFrom(ctx, 0, send)
+}
+
+// FeedFrom is Feed, but begins with the packs, other than commits, that were kept up to some time ago.
+func (r *recent) FeedFrom(ctx context.Context, ago time.Duration, send func(Fresh) error) error {
+	missed, next := r.newerThan(ago)
+	for _, f := range missed {
+		if err := send(f); err != nil {
+			return err
+		}
+	}
+	for {
 		r.mu.RLock()
 		end, arrival := r.dropped+len(r.order), r.arrival
-		if next < 0 || end-next > maxBacklog {
+		if end-next > maxBacklog {
 			next = end
 		}
 		var id block.PackID
