@@ -59,3 +59,16 @@ cgroup, divided among the peers on the same host, and the cache and the tail fol
 At first `--cache` could only raise the budget. So a server that had been given `--cache 16`, and had kept to 3.5 GiB, now grew towards 12 during a `fsck`. The outside check stops a process at 6, and its `pile` and `deep` failed.
 Raising that limit would have hidden a real change: whoever had sized a machine by the documented rule would have run out of memory. So the old rule holds again wherever `--cache` is given.
 `bench cold` gives it, and so its servers collect their garbage more often than they did.
+
+## A member is ready to take over
+
+On [separate machines](where-the-time-goes.md), at 26,000 writes a second, a member that stands by has 4 to 7 GiB, and the committer 9.5. So a new committer took up to 5 GiB within 8 s, and once 1.6 in one second.
+In such seconds its kernel used 3 to 4.4 cores, and it made 6 to 30 commits where 64 are usual. Asking for pages two seconds ahead, in the background, had not helped: these virtual machines stall as a whole.
+
+| option | result |
+|---|---|
+| `--reserve` | It takes 7 GiB of an idle server. The new committer still grew from 7.4 to 9.0, with 22 and 34 commits in those two seconds. |
+| Collect more often, and grow slowly | Not built. The collections would come just when the committer has a backlog. |
+| **A busy member takes what four times its work would need,** 32 MiB at a time | Chosen. It had 11.5 GiB before it took over, and made at least 51 commits in every second after that. |
+
+Each was run once, with a power cut. The price is that a busy member soon has its whole budget. Members that share a machine do not do this, since only one of them will commit, and nor do followers.
