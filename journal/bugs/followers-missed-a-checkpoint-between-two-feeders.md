@@ -2,8 +2,8 @@
 
 **Who found it.** Runs of 4,000 mounts on separate virtual machines, on 2802e2b1 too. Ghosts had shown stalls of no known cause, 13 s or more after a failover, which may have been this.
 
-**How it showed.** From 4 to 16 s after a failover, commits fell from 64 a second to as few as 2, for about three seconds. Up to 14 followers had each asked the committer for 12,000 to 30,000 blocks, one by one.
-It happened after each of five power cuts. Once the committer was so slow that it gave up the lead. No answer was wrong.
+**How it showed.** From 4 to 16 s after each of five power cuts, 6 to 15 followers each asked the committer for 7,000 to 30,000 blocks, one by one. At best commits fell from 64 a second to 51.
+Once they fell to 9, and once, while [the committer's heap grew](../memory.md#a-member-is-ready-to-take-over) too, to 2, and it gave up the lead. No answer was wrong.
 
 **Cause.** Followers get a checkpoint's packs through a tree of servers, and a feed sent only what came after it had begun. So a pack was lost for a whole branch if it passed while a dead member was still
 listed, which lasts 4 s, or while the tree changed. A failover changes it three times: at the election, when the dead member is dropped, and when it comes back.
