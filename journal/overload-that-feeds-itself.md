@@ -29,6 +29,17 @@ The two rates took turns. The rate then fell to about half of the capacity, with
 | the SDK | 130,000 | 52,231; 80,185; 80,755 | 260,000 | 82,928; 90,243; 96,418 | 159, 113, 119% | 45,000 | 12, 12, 12 of 12 (12, 11, 10) |
 
 The SDK answered all of the 45,000 in four runs of six, and about 39,000 in both of the first round. Its latency had not settled when those 12 s ended.
+So it ran again for 30 s, with 52,000 workers, beside controls that had no surge. The host took 29, 26 and 124 s in the three rounds.
+
+| the SDK on 8 cores | answered | write p99, ms | changes of committer |
+|---|---|---|---|
+| 25,000, after 260,000 | 24,959; 24,995; 24,994 | 18,350; 700; 1,622 | 5, 0, 0 |
+| 25,000 throughout | 24,994; 25,010; 25,011 | 2,146; 590; 2,195 | none |
+| 45,000, after 260,000 | 40,148; 44,692; 44,995 | 60,000; 7,078; 4,850 | 2, 0, 0 |
+| 45,000 throughout | 37,106; 45,004; 45,000 | 60,000; 1,810; 2,605 | 5, 0, 0 |
+
+At 25,000 the median lookup was under 150 ms again within 3 s in two rounds. **In the first round it did not recover in 30 s,** and the control at 45,000 failed too.
+The first round on a new virtual machine was the worst in both series; we suspect the first touch of its memory. 45,000 is too near the capacity to have a low latency, but a surge does leave it two to four times worse for those 30 s.
 
 There the load and the servers slow each other down. So 1,500 ghosts also ran on 13 cores, against three servers with `--server-cores 1`, once each:
 
@@ -49,8 +60,8 @@ There the load and the servers slow each other down. So 1,500 ghosts also ran on
 
 ## What is left
 
-- **A starved committer can lose the lead.** That happened on one core at 4.5 times its capacity, and in one of six runs of the SDK. We did not find what kept its heartbeats back for 0.4 s.
-- **Servers that share their cores can call themselves [unsteady](unsteady-servers.md),** since "busy" means 60% of all the cores that a server may use. That happened in 2 of the 24 runs on 8 cores, and often on a machine full of other work.
+- **A starved committer can lose the lead.** That happened on one core at 4.5 times its capacity, and two to five times in each of four runs of the SDK, all in a first round. This is the one way that we saw for an overload to make itself worse. We did not find what kept its heartbeats back for 0.4 s.
+- **Servers that share their cores can call themselves [unsteady](unsteady-servers.md),** since "busy" means 60% of all the cores that a server may use. That happened in 5 of the 36 runs on 8 cores, all in a first round, and often on a machine full of other work.
   Before leases outlasted a failover, that once took 3,000 a second down to 159. Counting the wait for a processor as busy would also excuse a server under a CPU quota, which is meant to be caught, so it was not built.
   The benchmark's ghosts and SDK clients keep their order of servers, so they never return to one that they have left. Real clients do.
 - Callers with short deadlines who try again, and mounts with thousands of waiting processes each, were not run.
