@@ -561,6 +561,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Waits, refusals and cost**
 
+- [The audit of a quiet tree kept failing after an upgrade](an-audit-of-a-quiet-tree-never-passed.md)
 - [The container image had no /tmp](the-image-had-no-tmp.md)
 - [`gc` exited with 5 for a race of its own](gc-failed-for-a-race-of-its-own.md)
 - [Nothing was collected while one member could not reach the store](collection-falls-to-a-member-without-the-store.md)
@@ -1186,6 +1187,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Waits, refusals and cost**
 
+- [Followers missed a checkpoint between two feeders](followers-missed-a-checkpoint-between-two-feeders.md)
 - [A mount that came late to a new committer waited for two commits, or lapsed](a-late-mount-waited-for-two-commits.md)
 - [A dead mount held up every move for as long as failovers went on](a-dead-mount-outlived-repeated-failovers.md)
 - [A holder with a slow disk never gave a final record back](a-slow-holder-never-gave-a-record-back.md)
