@@ -28,9 +28,10 @@ A run cannot be listed in the files that it tests, so the latest is always missi
 | 3 | with the reviewers' mends | no other work at first, but a half slower than in run 1 | Stopped by hand once `race` had failed, in the test without a quorum and in a completion. Both causes are above. |
 | 4 | 04cbf387 | no other work, but its host took 38 to 48% of the processors when sampled | Stopped by hand after 25 minutes. `race` had failed in the three tests below, and had not ended. Fourteen suites had passed, `tests` among them. |
 | 5 | 2802e2b1 again | no other work | Failed in 1,236 s. A schedule at idle priority passed its own deadline, which is mended above, and seed 2778 did not end its last collection. |
-| 6 | e70badc9 | load of 250 from other work at idle priority | Stopped by hand after 30 minutes. `schedules` had failed on [a late pin](bugs/a-late-pin-held-only-anothers-directory.md), and the mount's tests under the race detector in the last row below. They had taken 27 minutes, so they now run in several processes, and take 7. |
+| 6 | e70badc9 | load of 250 from other work at idle priority | Stopped by hand after 30 minutes. `schedules` had failed on [a late pin](bugs/a-late-pin-held-only-anothers-directory.md), and the mount's tests under the race detector in a test of creates. They had taken 27 minutes, so they now run in several processes, and take 7. |
+| 7 | 88afc4db | other work at a lower priority | Failed in 1,355 s, in one suite of 21: the last row below. |
 
-**The failures of runs 4 and 6.** The causes are inferred from the output.
+**The failures of runs 4, 6 and 7.** The causes are inferred from the output.
 
 | test | what it printed | cause | mend |
 |---|---|---|---|
@@ -38,6 +39,7 @@ A run cannot be listed in the files that it tests, so the latest is always missi
 | `TestScripts/exit_codes` | `get -r --timeout 1s` said "no server has answered". | Its second ran out in the dialling. | It has the 5 s of its neighbours. |
 | `TestAForgottenFinishThatFollowedAMoveFinishesForNoOther` | A put got "outcomes from before version 31 are forgotten". | Its server remembered outcomes for one second, which a stall used up. | The test says when outcomes are forgotten. Moving the server's clock did not work, since that goes by a vote. |
 | `TestThreadsThatCreateInOneDirectoryShareCommitsIfTheKernelChecksPermissions` | No two creates had one version in 3 minutes. | Slow creates came further apart than commits. | Commits are held until more creates are under way than there can be commits. |
+| `TestExpirySparesAnUploadWhileItsLeaseLasts` | A data race on `maxSearched`. | One case shrank that bound while the others ran. | That case runs alone. |
 
 **A wrong guess.** Idle priority does not yield to a process of another terminal, since Linux shares the processors among its autogroups first.
 

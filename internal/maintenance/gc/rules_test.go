@@ -226,10 +226,16 @@ func TestAPathThatIsTooLongStopsNoRule(t *testing.T) {
 
 func TestExpirySparesAnUploadWhileItsLeaseLasts(t *testing.T) {
 	for _, home := range []string{"/s", "/s/project", "/s/lab/project"} {
-		t.Run(home, func(t *testing.T) { checkUploadIsSpared(t, home, 0) })
+		t.Run(home, func(t *testing.T) {
+			t.Parallel()
+			checkUploadIsSpared(t, home, 0)
+		})
 	}
-	t.Run("behind many entries", func(t *testing.T) { checkUploadIsSpared(t, "/s/lab/z/project", 12_000) })
-	t.Run("beyond the search", func(t *testing.T) {
+	t.Run("behind many entries", func(t *testing.T) {
+		t.Parallel()
+		checkUploadIsSpared(t, "/s/lab/z/project", 12_000)
+	})
+	t.Run("beyond the search", func(t *testing.T) { // It changes a bound, so it runs alone.
 		defer func(usual int) { maxSearched = usual }(maxSearched)
 		maxSearched = 1
 		checkUploadIsSpared(t, "/s/lab/deep/down/project", 0)
@@ -237,7 +243,7 @@ func TestExpirySparesAnUploadWhileItsLeaseLasts(t *testing.T) {
 }
 
 func checkUploadIsSpared(t *testing.T, home string, others int) {
-	inWorld(t, func(w *world) {
+	bubble(t, options{1, checkpointEvery}, func(w *world) {
 		var siblings []*api.Op
 		for i := range others {
 			siblings = append(siblings, mkdir(fmt.Sprint("/s/lab/", i)))
