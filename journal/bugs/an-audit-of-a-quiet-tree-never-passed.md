@@ -16,3 +16,5 @@ To rewrite it in one checkpoint has no bound, and once made a large catalog outl
 The reply cache still keeps the older packs for ten minutes, and the history must pass after that.
 
 **Tests.** `gc.TestTheAuditOfAQuietTreePassesAfterAnUpgrade` and `commitlog.TestAPassThatIsAskedForBeginsAfreshAndIsMadeOnce`.
+On real processes, with that catalog, a tiny file erased under 2802e2b1 and a history of 20 s, the first audit had the catalog rewritten. The audit passed after 10 minutes, and no object then had the bytes.
+Without the fix it still failed after 12 minutes and 27 audits, and six objects had them.
