@@ -82,6 +82,7 @@ func (f *serveFlags) add(flags *pflag.FlagSet) {
 	flags.Var(&f.bucketReserve, "bucket-reserve", "keep this much room in the bucket, so that it can be emptied if it ever fills; 0 for none")
 	flags.BoolVar(&f.reserve, "reserve", false, "take twice --cache plus 5.5 GiB of memory now, and keep it (default: take memory as the load needs it)")
 	flags.DurationVar(&f.node.Commit.Cadence, "cadence", 0, "the time between commits (default 15ms)")
+	flags.IntVar(&f.node.Commit.Crowd, "crowd", 0, "how many mounts there must be before directories' moves are announced, which saves each mount lookups (default 32)")
 	flags.DurationVar(&f.node.Commit.CheckpointEvery, "checkpoint-every", 0, "the time between checkpoints (default 4s, or up to 20s under a long, light load)")
 	flags.IntVar(&f.node.Commit.MaxBatch, "max-batch", 0, "the most operations in a commit (default 16384)")
 	limits, defaults := &f.node.TokenLimits, access.DefaultLimits
@@ -172,7 +173,9 @@ func (f *serveFlags) size(flags *pflag.FlagSet, cfg *server.NodeConfig) {
 	if sizes.Cores < m.Cores && os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(sizes.Cores)
 	}
-	memlimit.Govern(sizes.Budget, reserved)
+	// A member may have to take over from the committer. Members that share a machine would each take that one's memory.
+	mayTakeOver := !cfg.Follow && len(cfg.Peers) > 1 && m.Servers == 1
+	memlimit.Govern(memlimit.Options{Budget: sizes.Budget, Reserved: reserved, ReadyForSurge: mayTakeOver})
 	cfg.Logger.Info("sized", "memory_mib", sizes.Budget>>20, "cache_mib", sizes.Cache>>20, "cores", runtime.GOMAXPROCS(0))
 }
 

@@ -62,6 +62,9 @@ func (t *Table) afterBatch() uint64 {
 	return t.applied
 }
 
+// AfterBatch is afterBatch, for others who make promises about the tree.
+func (t *Table) AfterBatch() uint64 { return t.afterBatch() }
+
 // Held is told of each path at which a write of the batch would break places. It reports whether some mount may hold one
 // at or beneath that path. A place vouches only for a directory.
 func (t *Table) Held(path string, mayBeDirectory func() bool) bool {

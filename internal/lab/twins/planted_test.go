@@ -14,6 +14,7 @@ import (
 
 	"github.com/coppicefs/coppice/internal/base/planted"
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
+	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
 // traps has, for each bug, steps of the random test that are sure to meet it.
@@ -29,6 +30,19 @@ var traps = map[planted.Bug]func(*world){
 
 	planted.KeepOverGaps: severalTimes((*world).undoWhatIsHeld),
 	planted.KeepRefused:  severalTimes((*world).changeDuringFailovers),
+
+	planted.SkipAnnouncing: severalTimes((*world).changeAfterColdWalks),
+	planted.SkipTerm:       severalTimes((*world).changeAfterColdWalks),
+	planted.VouchAnnounced: severalTimes((*world).changeAfterColdWalks),
+	planted.VouchForEver:   severalTimes((*world).changeAfterColdWalks),
+}
+
+func optionsFor(bug planted.Bug) []servertest.Option {
+	switch bug {
+	case planted.SkipAnnouncing, planted.SkipTerm, planted.VouchAnnounced, planted.VouchForEver:
+		return []servertest.Option{crowded(longTerm)}
+	}
+	return nil
 }
 
 // severalTimes is for a trap in which a mount must come back neither too soon nor too late.
@@ -83,7 +97,7 @@ func TestEachPlantedBugIsCaught(t *testing.T) {
 		t.Run(string(bug), func(t *testing.T) {
 			t.Parallel()
 			if planted.On(bug) {
-				playOn(t, storeFor(bug), seedFor(bug), trap)
+				playOn(t, storeFor(bug), seedFor(bug), trap, optionsFor(bug)...)
 				return
 			}
 			run := exec.CommandContext(t.Context(), os.Args[0], "-test.run", fmt.Sprintf("^%s$", t.Name()))

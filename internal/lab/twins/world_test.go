@@ -65,7 +65,7 @@ func play(t *testing.T, seed uint64, script func(*world)) {
 	playOn(t, fakestore.Hostile(), seed, script)
 }
 
-func playOn(t *testing.T, store fakestore.Faults, seed uint64, script func(*world)) {
+func playOn(t *testing.T, store fakestore.Faults, seed uint64, script func(*world), options ...servertest.Option) {
 	if os.Geteuid() != 0 || unix.Access("/dev/fuse", unix.W_OK) != nil {
 		t.Skip("this needs root and FUSE")
 	}
@@ -79,7 +79,7 @@ func playOn(t *testing.T, store fakestore.Faults, seed uint64, script func(*worl
 		cfg.Commit.AskTimeout = stuck
 		cfg.Commit.Quiet = 20 * time.Millisecond // Subtrees are then granted between one step and the next.
 	}
-	w.cluster = servertest.StartOn(t, store, 3, servertest.RealTick, patient)
+	w.cluster = servertest.StartOn(t, store, 3, append(options, servertest.RealTick, patient)...)
 	defer w.tearDown()
 	w.setUp(dir)
 	script(w)

@@ -4,6 +4,7 @@
 // are paths. No write moves, removes or replaces a directory at a place, or changes its mode or owner, until the mount
 // has given the place up or its lease has lapsed. The polls also bring questions, such as whether a file is still open.
 // A quiet directory may be granted as a subtree, in which nothing changes at all: see subtree.go.
+// A server may vouch for directories that are no places: see vouch.go.
 //
 // Invariants:
 //   - The clock is read after a lookup has come, and a term counts from before its poll was sent. So no pause of
@@ -62,22 +63,26 @@ type Cache struct {
 	tasks   sync.WaitGroup
 	news    chan struct{} // There may be something to send.
 
-	mu       sync.Mutex
-	lease    *term
-	misled   time.Time // This is when a lease was last found to have ended though it still seemed good.
-	seen     uint64    // This is the serial of the last notice.
-	byPath   map[string]*place
-	byName   map[name]*place
-	held     *btree.BTreeG[*place] // These have been granted, and are in the order of their paths.
-	early    []*place              // These were granted after their answers were read, and wait for a request to ride with.
-	ways     map[string]way        // These are by the ids of recalled directories.
-	uses     uint64                // This counts the answers that places have given.
-	question map[uint64]bool       // For each question that the committer may still wait for, whether it has been answered.
+	mu         sync.Mutex
+	lease      *term
+	misled     time.Time // This is when a lease was last found to have ended though it still seemed good.
+	seen       uint64    // This is the serial of the last notice.
+	byPath     map[string]*place
+	byName     map[name]*place
+	held       *btree.BTreeG[*place] // These have been granted, and are in the order of their paths.
+	early      []*place              // These were granted after their answers were read, and wait for a request to ride with.
+	lastWorked []work                // These are newest first.
+	ways       map[string]way        // These are by the ids of recalled directories.
+	uses       uint64                // This counts the answers that places have given.
+	question   map[uint64]bool       // For each question that the committer may still wait for, whether it has been answered.
 
 	published, quiet uint64 // These are as in the latest notice.
 	kept             kept
-	unobeyed         []unobeyed // These are oldest first.
-	keeping          *keeping   // It is nil unless a new committer is being asked for the places.
+	vouched          *vouched      // It is nil unless the last notice told a term.
+	readTime         time.Duration // This is about how long the last request took,
+	hasRead          bool          // which was since the last poll if this is set.
+	unobeyed         []unobeyed    // These are oldest first.
+	keeping          *keeping      // It is nil unless a new committer is being asked for the places.
 
 	// The next poll asks for the first two, and gives up the third.
 	wanted, wantedSubtrees, unused []string
@@ -158,7 +163,10 @@ func (c *Cache) Held(id, child string) (Answer, bool) {
 			answer, held = still, true
 		}
 	}
-	if !held || !c.lasts(c.lease) {
+	if !held {
+		return c.inVouched(name{id, child}, max(seen, c.published))
+	}
+	if !c.lasts(c.lease) {
 		return Answer{}, false
 	}
 	answer.Version = max(answer.Version, seen, c.published)
@@ -203,14 +211,18 @@ func (c *Cache) Ask(ctx context.Context, dir *api.Ref, child string) (Answer, er
 	asked := time.Now()
 	riders, early := c.riders(dir.GetPath(), child == "")
 	nearby := child != "" && c.Around(dir) != nil // In a subtree they can be kept with no further grant.
+	asking := c.beginAsking()
 	err := c.under(nil, func(carried *api.ReadLease) (err error) {
 		stats, err = c.conn.Stat(ctx, &api.Stat{
 			Base: dir, Paths: []string{"/" + child}, Allowances: true, LastBody: true, AsIs: true, ReadLease: carried,
-			Directories: riders, Nearby: nearby,
+			Directories: riders, Nearby: nearby, Settled: asking.settled,
 		})
 		return err
 	})
 	if err != nil {
+		return Answer{}, err
+	}
+	if err := c.endAsking(asking, name{string(dir.GetId()), child}, stats, asked); err != nil {
 		return Answer{}, err
 	}
 	answer := Answer{Found: stats.GetFound()[0], Version: stats.GetVersion(), Asked: asked}
@@ -267,6 +279,8 @@ func (c *Cache) WorksIn(dir string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now := time.Now()
+	others := slices.DeleteFunc(c.lastWorked, func(w work) bool { return w.dir == dir })
+	c.lastWorked = slices.Insert(others[:min(len(others), maxWorked-1)], 0, work{dir, now})
 	for above := range wayTo(dir) {
 		p := c.byPath[above]
 		if p == nil {
@@ -392,7 +406,7 @@ func (c *Cache) loseLease() {
 	if c.lasts(c.lease) && !c.options.NoLeases {
 		c.misled = time.Now()
 	}
-	c.lease = &term{}
+	c.lease, c.vouched = &term{}, nil
 }
 
 // under makes a request that carries the lease. A lease that ends on the way does no harm, since it was good for the
