@@ -99,6 +99,7 @@ type mount struct {
 	delay        atomic.Int64                    // Each message takes so long.
 	server       atomic.Pointer[committest.Node] // If it is set, polls go there and not to the leader.
 	stopped      atomic.Pointer[time.Time]       // If it is set, the clock stands there.
+	behind       atomic.Int64                    // The clock has lost so much by standing still.
 }
 
 func (w *world) mount(options lease.Options) *mount {
@@ -108,7 +109,7 @@ func (w *world) mount(options lease.Options) *mount {
 		if at := m.stopped.Load(); at != nil {
 			return *at
 		}
-		return time.Now()
+		return time.Now().Add(-time.Duration(m.behind.Load()))
 	}
 	m.Cache = lease.Start(m, options)
 	w.mounts = append(w.mounts, m)
