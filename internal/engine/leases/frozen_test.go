@@ -46,6 +46,17 @@ func TestAFrozenMountWritesNothingAsItsLeaseEnds(t *testing.T) {
 	}
 }
 
+// A mount sees much the same here as in the last two tests, and must not refuse.
+func TestAnOpenDirectoryFollowsAMoveJustAfterItsWalk(t *testing.T) {
+	inCrowd(t, func(w *world, m *mount) {
+		open := m.expectReads(1, "/a/b/c")
+		w.expectAnnounced(op("mv /a /moved"))
+		if err := m.chmodOf(refTo(open)); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
 func (c frozenCall) onAVouch(t *testing.T) {
 	inCrowd(t, func(_ *world, m *mount) {
 		end := time.Now().Add(shortestTerm)
