@@ -125,6 +125,7 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 
 **Ways in**
 
+- [attacking-announcements.md](attacking-announcements.md): an independent attempt on vouching: no stale answer, one stall, one cost
 - [announcements-built.md](announcements-built.md): a lookup vouches for the directories beneath it for 100 ms, and a move is announced first
 - [a-failover-keeps-leases.md](a-failover-keeps-leases.md): mounts ask a new committer for their places again before they acknowledge its recall; and three ways to fewer reads
 - [where-a-commit-waits.md](where-a-commit-waits.md): each stage of a commit, timed; a batch that takes late writes, and a fourth PUT

@@ -81,6 +81,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Wrong answers**
 
+- [A frozen mount writes by a stale walk as its term ends](a-frozen-mount-writes-as-its-term-ends.md)
 - [An item passed for whole though it began as an unfinished copy](an-item-forgot-its-writers-own-copy.md)
 - [Set-id bits outlasted `copy_file_range` and `fallocate`](set-id-bits-outlasted-a-copy-range.md)
 - [One name at a mount's root read as empty](one-name-at-the-root-read-as-empty.md)
