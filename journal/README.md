@@ -88,6 +88,10 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 
 **Speed**
 
+- [overload-that-feeds-itself.md](overload-that-feeds-itself.md): what is carried at twice the capacity, and what looked like a collapse
+- [where-a-commit-waits.md](where-a-commit-waits.md): each stage of a commit, timed; a batch that takes late writes, and a fourth PUT
+- [a-failover-keeps-leases.md](a-failover-keeps-leases.md): mounts ask a new committer for their places again before they acknowledge its recall; and three ways to fewer reads
+- [announcements-built.md](announcements-built.md): a lookup vouches for the directories beneath it for 100 ms, and a move is announced first
 - [benchmark.md](benchmark.md): how the load is offered, and every answer checked
 - [hedging.md](hedging.md): repeated PUTs, and the cadence of commits
 - [parallel-apply.md](parallel-apply.md): one apply loop, or several
@@ -125,14 +129,6 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 
 **Ways in**
 
-- [attacking-announcements.md](attacking-announcements.md): an independent attempt on vouching: no stale answer, one stall, one cost
-- [announcements-built.md](announcements-built.md): a lookup vouches for the directories beneath it for 100 ms, and a move is announced first
-- [a-failover-keeps-leases.md](a-failover-keeps-leases.md): mounts ask a new committer for their places again before they acknowledge its recall; and three ways to fewer reads
-- [where-a-commit-waits.md](where-a-commit-waits.md): each stage of a commit, timed; a batch that takes late writes, and a fourth PUT
-- [seeded-runtime.md](seeded-runtime.md): simulated schedules run on a Go runtime that a seed governs, so each repeats exactly
-- [overload-that-feeds-itself.md](overload-that-feeds-itself.md): what is carried at twice the capacity, and what looked like a collapse
-- [attacking-late-mends.md](attacking-late-mends.md): what an independent tester broke in the late mends, and what held
-- [attacking-kept-leases.md](attacking-kept-leases.md): an independent attempt on leases that outlast a failover, and a review of the changed checks
 - [ci-that-cannot-hang.md](ci-that-cannot-hang.md): cI that cannot hang, and the list of its whole runs
 - [one-open-file.md](one-open-file.md): two open files that reach one content on a mount are made one
 - [locks-by-path.md](locks-by-path.md): an SDK client loses its locks if another removes a file that it has locked
@@ -195,6 +191,10 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 
 **Evidence**
 
+- [attacking-kept-leases.md](attacking-kept-leases.md): an independent attempt on leases that outlast a failover, and a review of the changed checks
+- [attacking-late-mends.md](attacking-late-mends.md): what an independent tester broke in the late mends, and what held
+- [attacking-announcements.md](attacking-announcements.md): an independent attempt on vouching: no stale answer, one stall, one cost
+- [seeded-runtime.md](seeded-runtime.md): simulated schedules run on a Go runtime that a seed governs, so each repeats exactly
 - [review-of-changed-checks-mount.md](review-of-changed-checks-mount.md): an independent review of the mount's changed checks
 - [review-of-changed-checks-deletes.md](review-of-changed-checks-deletes.md): an independent review of the third guard on deletes, and of its changed checks
 - [review-of-changed-checks-servers.md](review-of-changed-checks-servers.md): an independent review of the changed checks of the servers and of CI, and of a rolling upgrade
