@@ -38,4 +38,4 @@ The last but one was missed at first, and 5 schedules of 20 differed. Printing e
 - The user's name is stored in commits, so a schedule may differ between users. Processors without AES instructions hash in another way.
 
 A schedule has become cheaper: seeds 1 to 100 took 17.8 s of CPU for 23.7 s, side by side, once. Goroutines start with 16 KiB of stack, and the collector runs less often.
-The rest of the profile is flat. Its largest items are the search for a rolled-back register, at 8%, and `Sscanf` in the parsing of keys, at 2.5%.
+The rest of the profile is flat. Its largest items were the search for a rolled-back register, at 8%, and `Sscanf` in the parsing of keys, at 2.5%, which is gone.
