@@ -55,7 +55,7 @@ type world struct {
 	losses         losses
 	stalls         atomic.Pointer[func(key string) bool] // If it is set, the PUTs of the keys that it picks hang.
 	putArchiveBack func()
-	crew           crew // It is nil unless the schedule is harsh.
+	crew           crew // It is nil unless the schedule is harsh or crowded.
 }
 
 // Interleaving picks one of the orders in which the goroutines of each schedule can run.
@@ -103,7 +103,7 @@ func (w *world) run(ctx context.Context) {
 		return err
 	})
 	defer closeAll(connections)
-	if !started || w.harsh && !w.step(ctx, "setting the scene", func(ctx context.Context) error { return w.setScene(ctx, connections[0]) }) {
+	if !started || (w.harsh || w.crowded) && !w.step(ctx, "setting the scene", func(ctx context.Context) error { return w.setScene(ctx, connections[0]) }) {
 		return
 	}
 	cfg := w.load
