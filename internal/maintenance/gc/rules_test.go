@@ -226,18 +226,18 @@ func TestAPathThatIsTooLongStopsNoRule(t *testing.T) {
 
 func TestExpirySparesAnUploadWhileItsLeaseLasts(t *testing.T) {
 	for _, home := range []string{"/s", "/s/project", "/s/lab/project"} {
-		t.Run(home, func(t *testing.T) { checkUploadIsSpared(t, home, 0) })
+		t.Run(home, func(t *testing.T) { inWorld(t, uploadIsSpared(home, 0)) })
 	}
-	t.Run("behind many entries", func(t *testing.T) { checkUploadIsSpared(t, "/s/lab/z/project", 12_000) })
+	t.Run("behind many entries", func(t *testing.T) { inWorld(t, uploadIsSpared("/s/lab/z/project", 12_000)) })
 	t.Run("beyond the search", func(t *testing.T) {
 		defer func(usual int) { maxSearched = usual }(maxSearched)
 		maxSearched = 1
-		checkUploadIsSpared(t, "/s/lab/deep/down/project", 0)
+		bubble(t, options{1, checkpointEvery}, uploadIsSpared("/s/lab/deep/down/project", 0)) // No other test may run meanwhile.
 	})
 }
 
-func checkUploadIsSpared(t *testing.T, home string, others int) {
-	inWorld(t, func(w *world) {
+func uploadIsSpared(home string, others int) func(*world) {
+	return func(w *world) {
 		var siblings []*api.Op
 		for i := range others {
 			siblings = append(siblings, mkdir(fmt.Sprint("/s/lab/", i)))
@@ -256,7 +256,7 @@ func checkUploadIsSpared(t *testing.T, home string, others int) {
 		if !w.expires(part, time.Minute) {
 			w.t.Error("a part has outlasted its upload")
 		}
-	})
+	}
 }
 
 // Neither a lock nor a task changes the stamps of the file that it uses.
