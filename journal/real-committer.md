@@ -83,4 +83,4 @@ A write's median of 35 ms is the PUT and half a cadence, and [neither has more t
 | Remembering the rows of leases from one commit to the next | It could gain 4 to 5%. But a stale row would let a write through a fence. |
 | Encoding the described entry by hand | It could gain 2%, for a second list of the entry's fields. |
 | Counting less than 2 KiB for each save in a batch | The cap allows about 2,500 writes in a commit, or 160,000 a second. A loop that is behind does not wait for the cadence, so it binds nothing yet. |
-| Editing in place; committers by subtree | Neither is needed for 130,000 of these writes a second, if the committer has cores of its own. [On a cluster](where-the-time-goes.md#what-stands-in-the-way) the loop was nearly full at 44,000. |
+| Editing in place; committers by subtree | Neither is needed for 130,000 of these writes a second, if the committer has cores of its own. [On a cluster](where-the-time-goes.md#what-stood-in-the-way-then) the loop was nearly full at 44,000. |
