@@ -1188,6 +1188,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Waits, refusals and cost**
 
+- [A failover waits for a checkpoint that was not fed](a-failover-waits-for-an-unfed-checkpoint.md)
 - [Followers missed a checkpoint between two feeders](followers-missed-a-checkpoint-between-two-feeders.md)
 - [A mount that came late to a new committer waited for two commits, or lapsed](a-late-mount-waited-for-two-commits.md)
 - [A dead mount held up every move for as long as failovers went on](a-dead-mount-outlived-repeated-failovers.md)
