@@ -365,7 +365,7 @@ func (s *Server) assemble(ctx context.Context, root commitlog.Root, urgent, bulk
 	}
 	t.committer = commit.New(commit.Config{
 		Options: cfg.Commit, Log: t.log, Register: t.rollback.ForWrites(), Replica: t.replica, Resign: s.resign, Logger: cfg.Logger,
-		Store: cfg.Location, AllowPublish: t.marker.AllowPublish, Founding: s.cfg.foundingRetention().Rows(),
+		Store: cfg.Location, AllowPublish: t.marker.AllowPublish, Founding: s.cfg.foundingRetention().Rows(), AwaitFed: t.peers.AwaitFed,
 	})
 	t.collector = s.newCollector(t)
 	t.mender = s.newMender(t)

@@ -14,8 +14,12 @@ import (
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 )
 
-// reloadTimeout is how long a reload may go without progress.
-const reloadTimeout = 2 * time.Minute
+const (
+	// reloadTimeout is how long a reload may go without progress.
+	reloadTimeout = 2 * time.Minute
+	// fedTimeout is how long a checkpoint waits to reach another member.
+	fedTimeout = 2 * time.Second
+)
 
 // checkpoints is the state of an epoch's cycle: checkpoint, announce, reload, and wait for the next to be due.
 type checkpoints struct {
@@ -148,6 +152,9 @@ func (seq *sequencer) checkpoint(ctx context.Context, s *commitlog.State, replie
 		rows = commitlog.KeepSkipped(kept, s.TimeMs)
 	}
 	checkpoint, err := packer.CheckpointState(ctx, s, replies)
+	if err == nil {
+		seq.awaitFed(ctx, checkpoint)
+	}
 	if putErr := packer.Wait(); err != nil || putErr != nil {
 		return errors.Join(err, putErr)
 	}
@@ -168,6 +175,17 @@ func (seq *sequencer) checkpoint(ctx context.Context, s *commitlog.State, replie
 	seq.cfg.AtPoint(ctx, BeforeAnnounce)
 	seq.checkpoints.stored <- checkpoint
 	return nil
+}
+
+// awaitFed gives the index of a checkpoint's reply cache time to reach another member. Once the checkpoint is announced,
+// nobody can take over without that, and the store may hide it. A tail that already slows commits does not wait.
+func (seq *sequencer) awaitFed(ctx context.Context, checkpoint *commitlog.Checkpoint) {
+	if seq.cfg.AwaitFed == nil || seq.cfg.tailFill(seq.head.Load()) >= slowAt {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, fedTimeout)
+	defer cancel()
+	seq.cfg.AwaitFed(ctx, checkpoint.ReplyCache)
 }
 
 func (seq *sequencer) reload(ctx context.Context, from *commitlog.State) {

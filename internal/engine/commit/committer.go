@@ -27,6 +27,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/retry"
+	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/engine/announce"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
@@ -116,7 +117,9 @@ type Config struct {
 	Resign   func(context.Context) error // asks the register for another leader; may be nil
 	// AllowPublish must agree before each swing that publishes commits. It may be nil.
 	AllowPublish func(context.Context) error
-	Logger       *slog.Logger
+	// AwaitFed returns once another member has a block of a fresh pack, or none is expected to. It may be nil.
+	AwaitFed func(context.Context, *block.Ref)
+	Logger   *slog.Logger
 }
 
 // Counters are totals since a Committer was made.

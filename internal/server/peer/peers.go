@@ -28,6 +28,8 @@ const (
 	// askTimeout is how long a peer has to answer from its memory.
 	askTimeout  = 300 * time.Millisecond
 	redialPause = 20 * time.Millisecond
+	// fedPause is the time between two questions of AwaitFed to one member.
+	fedPause = 20 * time.Millisecond
 )
 
 // Config describes Peers.
@@ -190,6 +192,35 @@ func (p *Peers) ask(ctx context.Context, address string, req *Want) []byte {
 	}
 	pack, _ := NewPeerClient(conn).Ask(ctx, req) // a peer that fails has nothing for us
 	return pack.GetData()
+}
+
+// AwaitFed returns once another member has a block in memory, or ctx ends. It does not wait
+// for a member that fails to answer, nor while another server leads, and so feeds them.
+func (p *Peers) AwaitFed(ctx context.Context, ref *block.Ref) {
+	ctx, fed := context.WithCancel(p.named(ctx))
+	defer fed()
+	req := &Want{Pack: ref.Pack.Append(nil), Ref: ref.Append(nil)}
+	var wg sync.WaitGroup
+	for _, address := range p.cfg.Members() {
+		conn := p.conn(address)
+		if conn == nil {
+			continue
+		}
+		wg.Go(func() {
+			for p.leader() == "" {
+				bounded, cancel := context.WithTimeout(ctx, askTimeout)
+				offered, err := NewPeerClient(conn).Ask(bounded, req)
+				cancel()
+				if len(offered.GetData()) > 0 {
+					fed()
+				}
+				if err != nil || !retry.Sleep(ctx, fedPause) {
+					return
+				}
+			}
+		})
+	}
+	wg.Wait()
 }
 
 // ClockLeads returns how far the clock of each other member that answers is ahead of local.

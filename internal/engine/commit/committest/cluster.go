@@ -37,6 +37,8 @@ type Cluster struct {
 	Hedge bool
 	// Resign, if it is set, is how the nodes started from now on ask for another leader.
 	Resign func(context.Context) error
+	// AwaitFed, if it is set, is how the nodes started from now on wait for a checkpoint to reach another.
+	AwaitFed func(context.Context, *block.Ref)
 
 	t     testing.TB
 	mu    sync.Mutex
@@ -90,7 +92,7 @@ func (c *Cluster) Start(name string, options commit.Options) *Node {
 	}
 	n.Log.BlockStore = blockstore.New(ctx, blocks)
 	n.Replica = replica.New(n.Log, reg, logger)
-	cfg := commit.Config{Options: options, Log: n.Log, Register: reg, Replica: n.Replica, Resign: c.Resign, Logger: logger}
+	cfg := commit.Config{Options: options, Log: n.Log, Register: reg, Replica: n.Replica, Resign: c.Resign, AwaitFed: c.AwaitFed, Logger: logger}
 
 	var running sync.WaitGroup
 	if c.WatchMarker {
