@@ -39,3 +39,36 @@ The last but one was missed at first, and 5 schedules of 20 differed. Printing e
 
 A schedule has become cheaper: seeds 1 to 100 took 17.8 s of CPU for 23.7 s, side by side, once. Goroutines start with 16 KiB of stack, and the collector runs less often.
 The rest of the profile is flat. Its largest items were the search for a rolled-back register, at 8%, and `Sscanf` in the parsing of keys, at 2.5%, which is gone.
+
+## What the schedules found
+
+These are the campaigns that ran to their end, beside those of CI. Each row is of later code than the one before.
+
+| code | ordinary | small nodes | harsh | replicated | failed |
+|---|---|---|---|---|---|
+| 0aa58cc9, on Go's own runtime | 300 | 120 | 200 | 210 | 0 |
+| the first seeded runtime, from seed 1 | 3,500 | | | | 0 |
+| from seeds 1 and 10,001 | 9,500 | | 1,166 | 700 | 1 |
+| with whole pins, from seed 20,001 | 4,500 | | 1,500 | | 0 |
+| with leases that outlast a failover, from seed 1 | | 120 | 200 | 210 | 0 |
+| with announcements, from seeds 30,001 and 40,001 | 4,500 | 1,125 | 1,500 | 3,000 | 0 |
+
+That is 32,351 in all. The failure, seed 11,763, repeated at the first try. It was [a late pin](bugs/a-late-pin-held-only-anothers-directory.md), which CI had met at seed 300.
+The mend changed the code, so that seed no longer shows it, and a test of its own does.
+Seed 2778 was [a checkpoint that waited for a collected commit](bugs/checkpoints-waited-for-a-collected-commit.md). Its cause was read from its stacks, and then brought about in a test.
+On the last row's code, 240 schedules were each run alone and among others, and made the same number of choices and the same counts.
+
+The same run of CI had ended seed 12 after five minutes. That was no livelock. The schedule was in its audit, which is near its end, and had started 15,500 goroutines, where the eleven before it averaged 11,400.
+The six that could run had not yet begun. It had had no processor.
+
+**Not done.** The other packages in simulated time still run on Go's own runtime, so they can still fail by chance. All 35 passed once more beside CI, and the seven nearest to leases and commits five times each.
+
+## Simulated time under the race detector
+
+Each such package has one thread there, so the suite took as long as its longest package. The profile is the detector's own, and flat.
+
+| change | result |
+|---|---|
+| `-parallel 1`, `GOGC=400`, and clearing the shadow memory in place. | Nothing: 19 to 20 s of CPU for some tests of the register with or without, and 34 s against 35 to 39 s for one of collection. |
+| Keys are parsed without `Sscanf`. | Parsing had been up to 12% of the tests of recovery and backups. The gain was not timed. |
+| `.ci/in-shares` deals a long package's tests among processes. | The suite took 743 s, and 1,147 s in the whole run before. That is one run of each, and other things changed too. |
