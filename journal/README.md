@@ -88,6 +88,7 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 
 **Speed**
 
+- [against-2802e2b1-on-one-machine.md](against-2802e2b1-on-one-machine.md): among 1,200 ghosts a failover no longer slows lookups, and the write p99 falls from 745 to 191 ms; mounts and the SDK are no worse; a run's move there takes 280 ms more
 - [overload-that-feeds-itself.md](overload-that-feeds-itself.md): what is carried at twice the capacity, and what looked like a collapse
 - [where-a-commit-waits.md](where-a-commit-waits.md): each stage of a commit, timed; a batch that takes late writes, and a fourth PUT
 - [a-failover-keeps-leases.md](a-failover-keeps-leases.md): mounts ask a new committer for their places again before they acknowledge its recall; and three ways to fewer reads

@@ -104,7 +104,7 @@ Six followers' hosts took 14 to 52%, and a read there took 13 to 48 ms on averag
 - **Two commits for a new file.** They are 100 ms of its 123, which leaves too little of 250 for any mishap. Even with the fastest committer, and away from the cut, the best stretch had a write p99 of 233 ms.
 - **Hosts that take a machine's time.** The write p99 was between 355 and 408 ms in six minutes of the second run, and 499 to 1,155 in the others. A starved server sends its clients away, and a starved committer gives up the lead, only once it has lost half.
   One that loses a third stays. On machines of their own the figures should be better, but that was not measured.
-- **A failover can wait for the store,** as one of eight did, for 4.2 s. That alone makes over 1% of ten minutes late. The other seven stopped writes for 0.55 to 0.83 s.
+- **A failover can wait for the store,** as one of eight did, for 4.2 s. That alone makes over 1% of ten minutes late. The other seven stopped writes for 0.55 to 0.83 s. [A mend](bugs/a-failover-waits-for-an-unfed-checkpoint.md) came after these runs.
 - **The committer's processor.** With one that was 1.6 times as slow the loop was 92% busy, and the median write took 224 ms. So 100,000 a second is out of reach, and nothing over 20,000 was offered this time.
 - **A dead mount's lease** most likely makes the p99 of moves and names, since their slowest calls end after 4 to 5 s. That was not counted.
 

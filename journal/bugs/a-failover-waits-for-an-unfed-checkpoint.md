@@ -13,7 +13,7 @@ The question is `Ask`, which servers of 2802e2b1 answer. The committer does not 
 
 **Cost.** A checkpoint is announced later by as much as the feed is slower than the store. If no other member answers at all, it takes 0.3 s at most. Commits do not wait.
 
-**What is left.** A takeover can still wait for the store if no member was fed within those 2 s, or the tail was nearly full. The mend has not been run on 4,000 mounts.
+**What is left.** A takeover can still wait for the store if no member was fed within those 2 s, or the tail was nearly full: `commit.TestAFailoverDoesNotWaitForACheckpointThatNobodyWasFed` is marked as expected to fail. The mend has not been run on 4,000 mounts.
 Not tried: building the reply cache from the checkpoint before, and the commits since. It would need no wait, but it would have to be shown that the collector keeps that one's segments.
 
 **Tests.** `commit.TestAFailoverDoesNotWaitForTheStoreToShowACheckpoint` has a slow feed, and fails without the wait. `commit.TestACheckpointIsAnnouncedThoughNobodyIsFed` and `peer.TestACheckpointWaitsOnlyForAMemberThatAnswers` show its bounds.
