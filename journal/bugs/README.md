@@ -81,6 +81,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Wrong answers**
 
+- [A frozen mount writes by a stale walk as its term ends](a-frozen-mount-writes-as-its-term-ends.md)
 - [An item passed for whole though it began as an unfinished copy](an-item-forgot-its-writers-own-copy.md)
 - [Set-id bits outlasted `copy_file_range` and `fallocate`](set-id-bits-outlasted-a-copy-range.md)
 - [One name at a mount's root read as empty](one-name-at-the-root-read-as-empty.md)
@@ -1187,6 +1188,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Waits, refusals and cost**
 
+- [A failover waits for a checkpoint that was not fed](a-failover-waits-for-an-unfed-checkpoint.md)
 - [Followers missed a checkpoint between two feeders](followers-missed-a-checkpoint-between-two-feeders.md)
 - [A mount that came late to a new committer waited for two commits, or lapsed](a-late-mount-waited-for-two-commits.md)
 - [A dead mount held up every move for as long as failovers went on](a-dead-mount-outlived-repeated-failovers.md)
