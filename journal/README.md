@@ -192,6 +192,7 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 
 **Evidence**
 
+- [attacking-the-last-gains.md](attacking-the-last-gains.md): an independent attempt on announcements, feeders, memory, pins and the audit, which found nothing
 - [attacking-kept-leases.md](attacking-kept-leases.md): an independent attempt on leases that outlast a failover, and a review of the changed checks
 - [attacking-late-mends.md](attacking-late-mends.md): what an independent tester broke in the late mends, and what held
 - [attacking-announcements.md](attacking-announcements.md): an independent attempt on vouching: no stale answer, one stall, one cost

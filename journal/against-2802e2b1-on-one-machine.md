@@ -82,8 +82,20 @@ So they compare the versions, but do not show that either rate now holds three t
 | the p99 of a name | Holds: the ranges overlap, or the new is lower. |
 | the p99 of a run's move | **Worse among 1,200 ghosts**, by about 280 ms in every round. That is about what an announcement makes a move wait, though we did not isolate it. It is far below the 1.7 s that the old code took among 4,000 real mounts, a load that was not run here. In the other two loads the ranges overlap. |
 | S3 at 40,000; a lone write | Not run. |
-| `tar -x`, `git checkout`, `chmod -R` and `rm -r` with announcements on | Not run. |
+| `tar -x`, `git checkout`, `chmod -R` and `rm -r` with announcements on | Within their bounds: see below. |
 
 The servers take about 5% more CPU time an operation through real mounts and through the SDK, by the medians.
 
 **Wrong guess.** We expected the three loads to take 175 s together. They took about 215, which left no time for the last row.
+
+## Chores
+
+2802e2b1 and 86f08c1d ran in turn, the second with `serve --crowd 1`, so that announcements were on. Eight chores ran at once through one mount, each on 100 files in 22 directories of its own.
+An old directory had been left for 15 s, and then listed through a second mount. The bounds were a tenth longer in new directories, and a quarter in old ones. Larger trees were not run.
+
+| s | new directories: 2802e2b1 | now | old directories: 2802e2b1 | now |
+|---|---|---|---|---|
+| `tar -x` | 9.8, 9.7, 10.0 | 9.9, 9.7, 10.3 | 10.5, 11.0, 11.1 | 10.8, 10.8, 10.6 |
+| `git checkout` | 9.1, 9.4, 9.6 | 9.3, 9.3, 9.1 | 9.8, 10.3, 10.7 | 10.5, 10.4, 10.5 |
+| `chmod -R` | 4.5, 4.3, 4.7 | 4.4, 4.6, 4.3 | 4.5, 4.4, 4.5 | 4.6, 4.6, 4.5 |
+| `rm -r` | 3.9, 3.8, 4.0 | 4.0, 4.0, 4.0 | 3.9, 3.9, 3.9 | 4.1, 4.2, 4.2 |
