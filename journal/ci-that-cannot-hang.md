@@ -31,6 +31,7 @@ A run cannot be listed in the files that it tests, so the latest is always missi
 | 6 | e70badc9 | load of 250 from other work at idle priority | Stopped by hand after 30 minutes. `schedules` had failed on [a late pin](bugs/a-late-pin-held-only-anothers-directory.md), and the mount's tests under the race detector in a test of creates. They had taken 27 minutes, so they now run in several processes, and take 7. |
 | 7 | 88afc4db | other work at a lower priority | Failed in 1,355 s, in one suite of 21: the last row below. |
 | 8 | c375d1ca | other work at a lower priority | Passed in 1,099 s. |
+| 9 | 44d2d3b3 | no other work, but a slow host | Stopped by hand after 21 minutes. The cluster of `a-read-of-a-segment-hangs-without-quorum` had not started in 60 s. Its proxy read all 7,000 rows of `/proc/net/tcp` for each connection, so dials probably timed out and piled up. It now asks for the one socket. That cause is inferred, since the logs were gone. |
 
 **The failures of runs 4, 6 and 7.** The causes are inferred from the output.
 
